@@ -4,6 +4,8 @@ import (
 	"errors"
 	"runtime"
 	"unsafe"
+
+	"github.com/tollgate/tollgate/internal/policy/offheap"
 )
 
 // A table is saved as pieces, each of which holds the living rows of a stretch of one shard, as they lie in memory.
@@ -25,7 +27,7 @@ const (
 // A Cursor is how far the saving of a table has got. The zero value is at the start.
 type Cursor[R Row] struct {
 	shard int
-	in    *shard[R] // as it was when the cursor entered it
+	in    *offheap.Mapping // the shard's, when the cursor entered it
 	slot  int
 }
 
@@ -34,16 +36,16 @@ type Cursor[R Row] struct {
 // The table may change between pieces. Each row is then saved as it was at some moment, or not at all if it
 // came meanwhile. A shard that has been rebuilt is saved again from its start.
 func (t *Table[R]) AppendPiece(b []byte, c *Cursor[R]) ([]byte, bool) {
-	for c.shard < shardCount && t.shards[c.shard].Load() == nil {
+	for c.shard < shardCount && t.shard(c.shard).memory == nil {
 		*c = Cursor[R]{shard: c.shard + 1}
 	}
 	if c.shard == shardCount {
 		return b, false
 	}
-	s := t.shards[c.shard].Load()
+	s := t.shard(c.shard)
 	header := pieceHeader{seed: t.seed, slots: uint64(len(s.slots)), shard: uint32(c.shard)}
-	if s != c.in {
-		c.in, c.slot, header.first = s, 0, 1
+	if s.memory != c.in {
+		c.in, c.slot, header.first = s.memory, 0, 1
 	}
 	b = append(b, bytesOf(&header)...)
 	for end := min(c.slot+pieceSlots, len(s.slots)); c.slot < end; c.slot++ {
@@ -78,8 +80,8 @@ func (t *Table[R]) Restore(piece []byte) error {
 		t.replace(i, fresh, 0)
 		go fresh.memory.Populate() // which takes the page faults off this goroutine
 	}
-	s := t.shards[i].Load()
-	if s == nil || t.used[i]+len(rows)/size >= len(s.slots) {
+	s := t.shard(i)
+	if t.used[i]+len(rows)/size >= len(s.slots) {
 		return errPiece
 	}
 	for ; len(rows) > 0; rows = rows[size:] {

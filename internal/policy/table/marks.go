@@ -21,7 +21,7 @@ func marksOf[R Row](row R) uint64 {
 // Mark replaces the marks of an id's row, if it has one.
 func (t *Table[R]) Mark(id ID, marks uint64) {
 	h := t.hash(&id)
-	if s := t.shards[h%shardCount].Load(); s != nil {
+	if s := t.shard(int(h % shardCount)); s.memory != nil {
 		if at, row := s.find(h, &id); row[0] != 0 {
 			atomic.CompareAndSwapUint64(&at.row[0], row[0], row[0]&^Marks|marks)
 		}
@@ -37,8 +37,8 @@ type MarkCursor struct{ shard, slot int }
 // It may run beside the writer. A walk can miss a row that a rebuild moves, which the next walk then finds.
 func (t *Table[R]) WalkMarks(c *MarkCursor, slots int, visit func(id ID, marks uint64) uint64) (ended bool) {
 	for ; c.shard < shardCount; c.shard, c.slot = c.shard+1, 0 {
-		s := t.shards[c.shard].Load()
-		for ; s != nil && c.slot < len(s.slots); c.slot++ {
+		s := t.shard(c.shard)
+		for ; c.slot < len(s.slots); c.slot++ {
 			slots--
 			if slots < 0 {
 				return false

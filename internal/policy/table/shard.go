@@ -6,9 +6,10 @@ import (
 	"unsafe"
 
 	"github.com/tollgate/tollgate/internal/policy/offheap"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
-// A shard is one mapping, probed linearly. It is never more than 90% full.
+// A shard is one mapping, probed linearly. It is never more than 90% full. The zero shard has no slots.
 type shard[R Row] struct {
 	slots  []slot[R]
 	memory *offheap.Mapping // which the slots lie in
@@ -25,6 +26,10 @@ func newShard[R Row](slots int) *shard[R] {
 }
 
 func (s *shard[R]) home(hash uint64) int { return homeAmong(len(s.slots), hash) }
+
+func (s *shard[R]) homeAddress(hash uint64) prefetch.Address {
+	return prefetch.At(unsafe.SliceData(s.slots)) + prefetch.Address(s.home(hash))*prefetch.Address(unsafe.Sizeof(slot[R]{}))
+}
 
 // homeAmong scales a hash to a slot. That suits any size, and keeps the order of rows
 // from one size to the next, so a rebuild reads and writes memory in sequence.
@@ -69,11 +74,8 @@ func (s *slot[R]) publish(row R) {
 	}
 }
 
-// all yields every slot that has a row to the writer. A nil shard has none.
+// all yields every slot that has a row to the writer.
 func (s *shard[R]) all(yield func(*slot[R]) bool) {
-	if s == nil {
-		return
-	}
 	for i := range s.slots {
 		if at := &s.slots[i]; at.row[0] != 0 && !yield(at) {
 			return

@@ -23,7 +23,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
 	"github.com/tollgate/tollgate/internal/sys/procs"
@@ -42,21 +41,27 @@ const shardCount = 64
 // A Table is a map from ID to R. Only Get, Prefetch and the methods for batches and marks may be called beside the writer.
 type Table[R Row] struct {
 	seed   [3]uint64 // ids may be chosen to collide
-	shards [shardCount]atomic.Pointer[shard[R]]
-	// extents repeats where each shard's slots lie, as a hint for locate. The shards themselves are strewn over the heap, and each would be one more miss.
-	extents [shardCount]struct{ first, slots atomic.Uintptr }
+	shards atomic.Pointer[directory[R]]
 
-	_     [64]byte // keeps the writer's fields off the readers' cache lines
-	used  [shardCount]int
-	dead  func(first uint64) bool
-	swept int
+	_         [64]byte   // keeps the writer's fields off the readers' cache lines
+	replacing sync.Mutex // the writer's goroutines hold it to replace the directory
+	used      [shardCount]int
+	dead      func(first uint64) bool
+	swept     int
 }
+
+// A directory has the shards themselves, side by side, since each would be one more cache miss if it lay apart.
+// It never changes: the writer publishes another. So what a reader has found is good if the directory is still the table's.
+type directory[R Row] [shardCount]shard[R]
+
+func (t *Table[R]) shard(i int) *shard[R] { return &t.shards.Load()[i] }
 
 // New returns a table with room for about n rows. It may forget any row of whose first word dead is true.
 func New[R Row](n int, dead func(first uint64) bool) *Table[R] {
 	t := &Table[R]{seed: [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}, dead: dead}
+	t.shards.Store(new(directory[R]))
 	if n > 0 {
-		for i := range t.shards {
+		for i := range shardCount {
 			t.replace(i, newShard[R](capacity(i, n/shardCount)), 0)
 		}
 		go t.populate()
@@ -66,8 +71,8 @@ func New[R Row](n int, dead func(first uint64) bool) *Table[R] {
 
 // populate takes the page faults, which can come to seconds, off the writer.
 func (t *Table[R]) populate() {
-	for i := range t.shards {
-		if s := t.shards[i].Load(); s != nil {
+	for i := range shardCount {
+		if s := t.shard(i); s.memory != nil {
 			s.memory.Populate()
 		}
 	}
@@ -94,9 +99,7 @@ func (t *Table[R]) Get(id ID) R { return t.find(t.hash(&id), &id) }
 // locate returns an id's hash, and where find will begin to read.
 func (t *Table[R]) locate(id *ID) (uint64, prefetch.Address) {
 	hash := t.hash(id)
-	extent := &t.extents[hash%shardCount]
-	home := uintptr(homeAmong(int(extent.slots.Load()), hash))
-	return hash, prefetch.Address(extent.first.Load() + home*unsafe.Sizeof(slot[R]{}))
+	return hash, t.shard(int(hash % shardCount)).homeAddress(hash)
 }
 
 // FetchedTogether is how many ids' cache misses are made to overlap.
@@ -115,15 +118,15 @@ func (t *Table[R]) Prefetch(ids []byte) {
 }
 
 func (t *Table[R]) find(h uint64, id *ID) (row R) {
-	at := &t.shards[h%shardCount]
 	for {
-		s := at.Load()
-		if s == nil {
+		d := t.shards.Load()
+		s := &d[h%shardCount]
+		if s.memory == nil {
 			var absent R
 			return absent
 		}
 		_, row = s.find(h, id)
-		if at.Load() == s {
+		if t.shards.Load() == d {
 			return row
 		}
 	}
@@ -137,10 +140,10 @@ func (t *Table[R]) Put(id ID, row R) {
 // update replaces a row, unless change returns the zero row.
 func (t *Table[R]) update(hash uint64, id ID, change func(old R) R) {
 	i := int(hash % shardCount)
-	if s := t.shards[i].Load(); s == nil || full(t.used[i], len(s.slots)) {
+	if s := t.shard(i); full(t.used[i], len(s.slots)) {
 		t.rebuild(i, t.living(s))
 	}
-	s := t.shards[i].Load()
+	s := t.shard(i)
 	at, old := s.find(hash, &id)
 	if row := change(old); row[0] != 0 {
 		if old[0] == 0 {
@@ -192,7 +195,7 @@ func (t *Table[R]) updatePart(part, parts int, ids []byte, change func(i int, ol
 // are dead. A table that keeps growing forgets by itself; this is for one that does not.
 func (t *Table[R]) Sweep() {
 	t.swept = (t.swept + 1) % shardCount
-	if n := t.living(t.shards[t.swept].Load()); n*4 < t.used[t.swept]*3 {
+	if n := t.living(t.shard(t.swept)); n*4 < t.used[t.swept]*3 {
 		t.rebuild(t.swept, n)
 	}
 }
@@ -200,14 +203,11 @@ func (t *Table[R]) Sweep() {
 // Purge drops every row that is dead.
 func (t *Table[R]) Purge() {
 	for i := range shardCount {
-		t.rebuild(i, t.living(t.shards[i].Load()))
+		t.rebuild(i, t.living(t.shard(i)))
 	}
 }
 
 func (t *Table[R]) living(s *shard[R]) (n int) {
-	if s == nil {
-		return 0
-	}
 	for i := range s.slots { // it asks even of an empty slot, since a branch that cannot be guessed would cost more
 		first := atomic.LoadUint64(&s.slots[i].row[0])
 		if t.dead(first) {
@@ -221,7 +221,7 @@ func (t *Table[R]) living(s *shard[R]) (n int) {
 func (t *Table[R]) rebuild(i, living int) {
 	fresh := newShard[R](capacity(i, living))
 	fresh.memory.Populate() // a page that is read and then written faults twice, and the second time interrupts every thread
-	for old := range t.shards[i].Load().all {
+	for old := range t.shard(i).all {
 		if !t.dead(old.row[0]) {
 			*fresh.firstEmpty(t.hash(&old.id)) = *old
 		}
@@ -230,20 +230,22 @@ func (t *Table[R]) rebuild(i, living int) {
 }
 
 func (t *Table[R]) replace(i int, s *shard[R], used int) {
-	if s != nil {
-		t.extents[i].first.Store(uintptr(prefetch.At(&s.slots[0])))
-		t.extents[i].slots.Store(uintptr(len(s.slots)))
-	}
-	if old := t.shards[i].Swap(s); old != nil {
-		old.memory.Release()
+	t.replacing.Lock()
+	next := *t.shards.Load()
+	old := next[i].memory
+	next[i] = *s
+	t.shards.Store(&next)
+	t.replacing.Unlock()
+	if old != nil {
+		old.Release()
 	}
 	t.used[i] = used
 }
 
 // Clear empties the table and gives its memory back.
 func (t *Table[R]) Clear() {
-	for i := range t.shards {
-		t.replace(i, nil, 0)
+	for i := range shardCount {
+		t.replace(i, new(shard[R]), 0)
 	}
 }
 
@@ -257,8 +259,8 @@ func (t *Table[R]) Len() (n int) {
 
 // Bytes returns the memory that the table has mapped.
 func (t *Table[R]) Bytes() (n int) {
-	for i := range t.shards {
-		if s := t.shards[i].Load(); s != nil {
+	for _, s := range t.shards.Load() {
+		if s.memory != nil {
 			n += len(s.memory.Bytes)
 		}
 	}
