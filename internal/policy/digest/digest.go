@@ -2,6 +2,7 @@
 //
 // Keys are short, so a call's hash is a block or two, and its time is the latency of 64 dependent
 // rounds for each. With AVX-512, sixteen blocks go through those rounds together, one in each lane.
+// With the SHA instructions two do, and the library's work around one short hash, which is more than the hash, is spared.
 package digest
 
 import (
@@ -26,10 +27,12 @@ const (
 	maxInTwo   = 2*blockSize - padding
 	// leastLanes is how many secrets are needed for the lanes to beat hashing each by itself.
 	leastLanes = 4
+	// leastLanesOverPairs is likewise for hashing them in pairs.
+	leastLanesOverPairs = 12
 )
 
 // A Batch collects secrets, and has written all of their ids by the time that Flush returns.
-// The zero Batch is empty, and one that has been flushed is too.
+// The zero Batch is empty, and one that has been flushed is too. It is large, so reuse one.
 type Batch struct{ short, long group } // of one block, and of two
 
 // A group is secrets that have as many blocks as each other.
@@ -45,12 +48,14 @@ func (b *Batch) Add(secret []byte, id *[Size]byte) {
 	if len(secret) > maxInBlock {
 		g, size = &b.long, 2*blockSize
 	}
-	if !hasLanes || len(secret) > maxInTwo {
+	if !hasLanes && !hasPairs || len(secret) > maxInTwo {
 		*id = Of(secret)
 		return
 	}
 	padded := &g.blocks[g.n%lanes]
-	*padded = [2 * blockSize]byte{}
+	if *(*[blockSize]byte)(padded[:]) = [blockSize]byte{}; size > blockSize {
+		*(*[blockSize]byte)(padded[blockSize:]) = [blockSize]byte{}
+	}
 	padded[copy(padded[:], secret)] = 0x80
 	binary.BigEndian.PutUint16(padded[size-2:], uint16(8*len(secret)))
 	g.ids[g.n%lanes] = id
@@ -66,14 +71,18 @@ func (b *Batch) Flush() {
 }
 
 func (g *group) flush(size int) {
-	if g.n >= leastLanes {
+	switch {
+	case g.n == 0:
+	case hasPairs && (!hasLanes || g.n < leastLanesOverPairs):
+		hashPairs(&g.blocks, size, g.ids[:g.n])
+	case g.n >= leastLanes:
 		var state [8][lanes]uint32
 		hashBlocks(&g.blocks, size, &state)
 		for i, id := range g.ids[:g.n] {
 			binary.BigEndian.PutUint64(id[:], uint64(state[0][i])<<32|uint64(state[1][i]))
 			binary.BigEndian.PutUint64(id[8:], uint64(state[2][i])<<32|uint64(state[3][i]))
 		}
-	} else {
+	default:
 		for i, id := range g.ids[:g.n] {
 			*id = Of(g.blocks[i][:binary.BigEndian.Uint16(g.blocks[i][size-2:])/8])
 		}
