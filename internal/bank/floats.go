@@ -58,11 +58,14 @@ func usualFloat(a *book.Account, r *book.Regime, held book.Share) book.Share {
 	return book.Share{Flow: math.Floor(min(held.Flow/2, float64(r.Limit)*part))}
 }
 
+// From manySeats on, a bucket's float must have two calls for each. One call each is soon recalled, at the cost of a refund from every gate.
+const manySeats = 8
+
 // seatPart returns what each of so many seats has of a float. A part too small for a call stays in the pool.
 func seatPart(f book.Share, seats int, a *book.Account, r *book.Regime) book.Share {
 	n, cost := float64(seats), float64(max(r.Cost, 1))
 	switch {
-	case seats == 0 || a.Bucket && f.Room < n*cost:
+	case seats == 0 || a.Bucket && (f.Room < n*cost || seats >= manySeats && f.Room < 2*n*cost):
 		return book.Share{}
 	case a.Bucket:
 		return book.Share{Flow: f.Flow / n, Room: f.Room / n}

@@ -31,6 +31,7 @@ type purse struct {
 	refusals paged[refusals]
 	shown    sparse[shown] // settling.go
 	used     queue[use]    // the cells that have something to report, in order
+	lasting  queue[use]    // likewise, those that are in no hurry
 	low      []uint32      // those that want a top-up
 	fetches  []prefetch.Address
 
@@ -157,7 +158,7 @@ func (p *purse) finish(ch *Charge, t book.Time) {
 			continue
 		case item.Refused && !ch.Again:
 			c.refused += float32(cost)
-			p.noteUse(item.Account, c, t)
+			p.noteUse(item, t)
 		case !item.Refused && ch.Outcome == Paid:
 			p.take(item, cost)
 			p.count(item, t)
@@ -232,13 +233,17 @@ func (p *purse) count(item *Item, t book.Time) {
 	if item.lots[0] == &c.latest {
 		c.inLot = uint32(min(int64(c.inLot)+item.Cost, math.MaxUint32))
 	}
-	p.noteUse(item.Account, c, t)
+	p.noteUse(item, t)
 }
 
-func (p *purse) noteUse(id uint32, c *cell, t book.Time) {
-	if !c.isUsed {
+func (p *purse) noteUse(item *Item, t book.Time) {
+	if c := item.cell; !c.isUsed {
 		c.isUsed, c.since = true, uint32(t)
-		p.used.push(use{id, c.since})
+		reports := &p.lasting
+		if c.bucket || c.period.Fleeting() || item.Refused || item.Hold != 0 || p.book.Notify(item.Account) != "" {
+			reports = &p.used
+		}
+		reports.push(use{item.Account, c.since})
 	}
 }
 
@@ -347,7 +352,7 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 			p.reportDoubt(id, c)
 		}
 		if now.Share != c.tap {
-			c.low = tuning.LowLevel(now.Room)
+			c.low = tuning.LowLevel(now.Room, p.seats())
 		}
 		c.tap, c.until, c.flow, c.burst = now.Share, now.until, float32(r.Whole.Flow), float32(r.Burst)
 		c.latest.spent = max(c.latest.spent-r.Whole.Flow*float64(c.latest.asOf-was), 0)
@@ -490,8 +495,16 @@ func (p *purse) forget(changes book.Changes) {
 
 // empty drops every unit and float. With no lease of the past, no window can be opened again with what it was dealt.
 func (p *purse) empty() {
-	p.cells, p.asides, p.used, p.low = paged[cell]{}, paged[aside]{}, queue[use]{}, nil
+	p.cells, p.asides, p.used, p.lasting, p.low = paged[cell]{}, paged[aside]{}, queue[use]{}, queue[use]{}, nil
 	p.shown, p.line, p.spans, p.leaseEnds = sparse[shown]{}, 0, nil, 0
+}
+
+// seats returns how many the region has, by the gate's last lease.
+func (p *purse) seats() int {
+	if len(p.spans) == 0 {
+		return 0
+	}
+	return p.spans[len(p.spans)-1].seats
 }
 
 func (p *purse) forgetAll() { p.generation = max(p.generation+1, 1) }

@@ -109,10 +109,10 @@ func (t *teller) tick(now Instant) (more bool) {
 			t.report(id, true, now.Wall)
 		}
 	}
-	for t.low = t.low[:0]; t.isReportDue(now.Wall) && !t.out.full(); {
+	for t.low = t.low[:0]; t.dueReports(now.Wall) != nil && !t.out.full(); {
 		due := make([]uint32, 0, sliceSize)
-		for t.isReportDue(now.Wall) && len(due) < cap(due) {
-			due = append(due, t.used.pop().account)
+		for t.dueReports(now.Wall) != nil && len(due) < cap(due) {
+			due = append(due, t.dueReports(now.Wall).pop().account)
 		}
 		t.fetchAll(due)
 		for _, id := range due {
@@ -128,8 +128,18 @@ func (t *teller) tick(now Instant) (more bool) {
 	return more
 }
 
-func (t *teller) isReportDue(now book.Time) bool {
-	return t.used.len() > 0 && book.Time(uint32(now)-t.used.front().since) >= tuning.ReportAfter
+// dueReports returns a queue whose first report is due, or nil.
+func (t *teller) dueReports(now book.Time) *queue[use] {
+	isDue := func(q *queue[use], after book.Time) bool {
+		return q.len() > 0 && book.Time(uint32(now)-q.front().since) >= after
+	}
+	switch {
+	case isDue(&t.used, tuning.ReportAfter):
+		return &t.used
+	case isDue(&t.lasting, tuning.ReportLastingAfter(t.seats())):
+		return &t.lasting
+	}
+	return nil
 }
 
 func (t *teller) greet(now Instant) {
@@ -164,7 +174,7 @@ func (t *teller) report(id uint32, low bool, now book.Time) {
 	if !c.bucket {
 		r.lot, r.inLot, r.Space = c.latest.asOf, float64(c.inLot), mostUnits
 	} else if r.Space = max(c.tap.Room-c.latest.left, 0); !low {
-		c.low = tuning.LowLevel(c.tap.Room)
+		c.low = tuning.LowLevel(c.tap.Room, t.seats())
 	}
 	if aside := t.asides.at(id); low && now-aside.spaceAt < topUpWithin {
 		r.Space = 0
@@ -241,10 +251,7 @@ func (t *teller) chargeAgain(ch *Charge, now Instant) { t.charge(ch, max(now.Wal
 // Some of those never get a receipt, so a gate that awaits none may send one.
 func (t *teller) hasRoom() bool {
 	const mostOfRegion, least, most = 8192, 128, 1024
-	room := most
-	if last := len(t.spans) - 1; last >= 0 {
-		room = min(max(mostOfRegion/max(t.spans[last].seats, 1), least), most)
-	}
+	room := min(max(mostOfRegion/max(t.seats(), 1), least), most)
 	return t.lastHop-t.lastRead < uint64(room) || t.awaited == 0
 }
 
@@ -480,7 +487,7 @@ func (t *teller) takeTopUp(u *topUp, now book.Time) {
 	if c.bucket {
 		if u.units > 0 && t.review(u.account, now) != nil {
 			c.latest.credit(u.units, c.tap.Room, max(c.taken-u.mark, 0))
-			c.low = tuning.LowLevel(c.latest.left)
+			c.low = tuning.LowLevel(c.latest.left, t.seats())
 		}
 		return
 	}

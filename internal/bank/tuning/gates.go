@@ -28,8 +28,21 @@ const (
 // LowWater returns below how many units of a window a gate asks for more, if it has just been given so many.
 func LowWater(units float64) float32 { return float32(units * lowOfWindow) }
 
-// LowLevel is LowWater for a bucket.
-func LowLevel(units float64) float32 { return float32(units * lowPart) }
+// LowLevel is LowWater for a bucket. Where many gates have a few units each, a gate refills by itself as fast as chance drains it,
+// and the first hops warn the bank while the others still have plenty. So those never say that they are low.
+func LowLevel(units float64, seats int) float32 {
+	const plenty, chance = 48, 6
+	if units*float64(seats) >= plenty {
+		return float32(min(units*lowPart, units-chance))
+	}
+	return float32(units * lowPart)
+}
+
+// ReportLastingAfter is ReportAfter for a window of over 10 s. It keeps an account's reports to four a second, in a region of up to 40 gates.
+// A gate that runs low still says so at once, so what the bank has yet to hear of is never more than the gates were given.
+func ReportLastingAfter(seats int) book.Time {
+	return min(max(book.Time(seats)*ReportAfter/4, ReportAfter), 10*ReportAfter)
+}
 
 // TopUpBucket returns how many units of a bucket's pool to sell a gate that is low.
 func TopUpBucket(pool float64) float64 { return pool * topPart }
@@ -46,7 +59,8 @@ func (d *Demand) TopUp(v *View, r Report) float64 {
 	default:
 		wanted := max(v.need(rate*min(left, 8000), 2), 8*v.Cost)
 		if !v.lends() { // a gate that dies forfeits these, so it goes by what calls have lately taken, and no forecast
-			wanted = min(wanted, r.Used+float64(d.slow)*lately/seats)
+			lastSecond := r.Used * float64(ReportAfter) / float64(max(r.Span, ReportAfter))
+			wanted = min(wanted, lastSecond+float64(d.slow)*lately/seats)
 		}
 		return min(max(wanted, v.Usual.Flow/seats)-r.Left, v.Pool/(seats+1))
 	}
@@ -77,6 +91,9 @@ func (d *Demand) float(v *View) (float book.Share, changes bool) {
 		if float.Flow = v.Held.Flow; !v.isAmple(float) {
 			return float, false
 		}
+	}
+	if v.Bucket && float.Room == 0 && v.Floated.Room == 0 {
+		return float, false // the gates have none as it is
 	}
 	by := farOfWindow
 	if v.Bucket {
