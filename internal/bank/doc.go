@@ -15,6 +15,8 @@
 //
 // A limit for each subject has no float. The bank counts each subject (subjects.go), or holds a stake in it if the limit is global (stakes.go).
 //
+// A prepaid balance is one window that never ends, all of whose units come from its reserve (book/credits.go).
+//
 // These rules keep the bound. Nothing in package tuning can break them.
 //
 //  1. Time. Nobody acts at a time that is past its book's horizon, and no gate uses a float past its lease.

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tollgate/tollgate/internal/sys/clock"
@@ -13,7 +14,9 @@ import (
 type adjustments struct {
 	mu   sync.Mutex
 	rows map[adjustedRow]*adjustment
-	_    [48]byte
+	// meters has the names that have been kept apart, by tenant.
+	meters map[string][]string
+	_      [40]byte
 }
 
 type adjustedRow struct {
@@ -26,6 +29,21 @@ type adjustment struct {
 	hint uint32
 }
 
+// keepsApart reports whether a meter is among a tenant's first MaxMeters.
+func (all *adjustments) keepsApart(tenant, meter []byte) bool {
+	names := all.meters[string(tenant)]
+	if slices.Contains(names, string(meter)) {
+		return true
+	} else if len(names) == MaxMeters {
+		return false
+	}
+	if all.meters == nil {
+		all.meters = map[string][]string{}
+	}
+	all.meters[string(tenant)] = append(names, string(meter))
+	return true
+}
+
 // Adjust adds to the units of a tenant, or of one of its meters, or takes from them.
 func (m *Meter) Adjust(tenant, meter []byte, units int64, wall clock.UnixNanos) {
 	var room [maxRowName]byte
@@ -34,13 +52,17 @@ func (m *Meter) Adjust(tenant, meter []byte, units int64, wall clock.UnixNanos) 
 		name = append(append(name, meterMark...), meter...)
 	}
 	spread := 0
-	for _, b := range name {
+	for _, b := range tenant {
 		spread += int(b)
 	}
 	all := &m.adjustments[spread%len(m.adjustments)]
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	a := all.rows[adjustedRow{hour, string(name)}]
+	if a == nil && len(meter) > 0 && !all.keepsApart(tenant, meter) {
+		name = append(name[:len(name)-len(meter)], OtherMeters...)
+		a = all.rows[adjustedRow{hour, string(name)}]
+	}
 	if a == nil {
 		if a = new(adjustment); all.rows == nil {
 			all.rows = map[adjustedRow]*adjustment{}

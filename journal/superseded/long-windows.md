@@ -92,7 +92,7 @@ what it has spent, so the last units of a day are counted within a round trip of
 This was true of 0.2.0.
 
 These are the percentages of a daily limit that a tenant could still spend after each fault, calling one gate and obeying `Retry-After`.
-Each is the worst of 15 tenants: some idle, some bursting and some calling steadily. [`tollgate-lab spendable`](../../docs/lab.md#what-a-merchant-can-still-spend) measured them.
+Each is the worst of 15 tenants: some idle, some bursting and some calling steadily. [`tollgate-lab spendable`](../../lab/README.md#the-bars-of-spendable) measured them.
 
 | After | 100 a day | 1,000 | 20,000 |
 |---|---|---|---|

@@ -158,6 +158,26 @@ test("facts reach the rules, and a call that cannot be sent is a bad request", a
   }
 });
 
+test("a child spends its parent's credits by a meter, and Express settles them", async (t) => {
+  const gates = connect(t);
+  const [{ tenant: parent }, { tenant, key }] = [await customer(gates), await customer(gates)];
+  const { version } = await admin.apply({ changes: [
+    { kind: { case: "putLimit", value: { tenant: parent, name: "credits", forever: true, meter: "tokens", costFromCall: true, costFromAnswer: true, waitMs: 1000 } } },
+    { kind: { case: "grantUnits", value: { tenant: parent, limit: "credits", units: 1000n, id: "first" } } },
+    { kind: { case: "putTenant", value: { id: tenant, keepDefault: true, parent } } },
+  ] });
+  gates.observe(version);
+  const comesTo = (units: bigint) => eventually(async () => (await admin.quota({ tenant })).windows[0]?.balance === units);
+  await eventually(async () => (await gates.check({ ...get, key, meters: { tokens: 100 } })).allowed);
+  await comesTo(900n);
+  const url = await listen(t, express().use(middleware(gates), (request, response) => {
+    request.tollgate!.setCost({ meters: { tokens: 350 } });
+    response.end();
+  }));
+  await eventually(async () => (await fetch(url, { headers: { authorization: `Bearer ${key}` } })).ok);
+  await comesTo(550n);
+});
+
 test("a session is honoured in another region", async (t) => {
   const [here, there] = [connect(t), connect(t, [all.at(-1)!.http])];
   const { key } = await customer(here);

@@ -1,6 +1,9 @@
 package book
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A prepaid balance is one window that never ends, with a limit of zero. Grants raise it, and so add to its reserve.
 //
@@ -76,6 +79,12 @@ func (l *Ledger) stock(id uint32, units int64) {
 	l.editReopening(id, w, func(r *Reopening) { r.spentAtGrant = b.reportedGone(id, 0) })
 	for i := range b.told[id] {
 		b.told[id][i].percent = 0
+	}
+	for _, m := range slices.Clone(b.moves(id)) { // a line whose calls have cost more than it had is paid first, or others would spend the grant
+		owed := min(m.Spent-(m.drawn-m.deposited+m.Traded), b.Reserve(id, w, Never))
+		if owed > 0 && slices.ContainsFunc(b.posts[:], func(p *Post) bool { return p != nil && p.Line == m.line }) {
+			l.editMove(id, w, m.line, func(m *move) { m.drawn += owed })
+		}
 	}
 	if reserve := b.Reserve(id, w, Never); reserve > 0 { // so there is a deal
 		var r Regime

@@ -89,6 +89,13 @@ func TestACancelledGrantIsOwedFromTheNext(t *testing.T) {
 	equal(t, "units", r.where(r.b, 1, 2), [3]int64{550, 550, 0})
 }
 
+func TestAGrantFirstPaysWhatCallsHaveCostBeyondTheBalance(t *testing.T) {
+	r := newBalance(1000, "")
+	r.spend("a", 1, 800)
+	r.entry(func() { r.Credit(1, 400) })
+	equal(t, "units", r.where(r.b, 1, 2), [3]int64{850, 550, 0})
+}
+
 func TestEachGrantBeginsThePercentagesAgain(t *testing.T) {
 	r := newBalance(1000, Percents([]byte{80}))
 	alerts := func() (units [2]int64) {

@@ -52,7 +52,8 @@ type Bill struct {
 // Resolve gives each hold and each bill what the call really cost, and tells change of the bills that differ.
 //
 // A bill takes the cost that is given for it if an enforced limit of that meter has costFromAnswer. It is nothing if the status makes
-// the call free for such a limit. One with no limit of its own is free if the call is free for any.
+// the call free for such a limit. One with no limit of its own is free if the call is free for any, and a named meter otherwise takes
+// the cost that is given for it, even if the call had not named it.
 func (t *Ticket) Resolve(status int, given *cost.Cost, change func(meter []byte, units int64)) {
 	isFreeForAny := false
 	for i := range t.Holds {
@@ -65,6 +66,11 @@ func (t *Ticket) Resolve(status int, given *cost.Cost, change func(meter []byte,
 			h.Cost = units
 		}
 	}
+	for _, m := range given.Meters {
+		if !slices.ContainsFunc(t.Bills, func(b Bill) bool { return string(b.Meter) == string(m.Name) }) {
+			t.Bills = append(t.Bills, Bill{Meter: m.Name})
+		}
+	}
 	for _, b := range t.Bills {
 		var hasLimit, isFree, isFromAnswer bool
 		for i := range t.Terms {
@@ -75,7 +81,7 @@ func (t *Ticket) Resolve(status int, given *cost.Cost, change func(meter []byte,
 		units, isGiven := unitsOf(given, b.Meter)
 		if isFree || !hasLimit && isFreeForAny {
 			units = 0
-		} else if !isFromAnswer || !isGiven {
+		} else if takesGiven := isFromAnswer || !hasLimit && len(b.Meter) > 0; !takesGiven || !isGiven {
 			continue
 		}
 		if units != b.Units {
