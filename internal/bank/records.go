@@ -173,6 +173,7 @@ type hop struct {
 type hopItem struct {
 	account       uint32
 	shadow        bool
+	low           bool    // it stands for a report of running low, with nothing to count and no room for a top-up
 	hold          uint16  // as in an Item
 	cost, brought float64 // the gate has taken so much of the cost from its own purse
 
@@ -189,7 +190,7 @@ func (h *hop) code(c *coder) {
 	for i := range h.items {
 		item := &h.items[i]
 		number(c, &item.account)
-		c.flags(&item.shadow, &item.perSubject)
+		c.flags(&item.shadow, &item.perSubject, &item.low)
 		number(c, &item.hold)
 		if c.units(&item.cost); item.perSubject {
 			c.word(&item.subject)

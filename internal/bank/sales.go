@@ -124,8 +124,12 @@ func (b *bank) sell(g *guest, e entry, p *pile, units, mark float64) {
 }
 
 func (b *bank) takeHop(g *guest, h *hop) {
-	for i := 0; !g.noticed && i < len(h.items); i++ {
-		h.items[i].brought = 0 // a front has nothing
+	for i := range h.items {
+		if item := &h.items[i]; !g.noticed {
+			item.brought = 0 // a front has nothing
+		} else if item.low {
+			b.lows = append(b.lows, report{account: item.account})
+		}
 	}
 	if !b.price(h) {
 		b.decline(g, h, Unavailable)

@@ -220,11 +220,9 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 			t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, hold: item.Hold, cost: cost, perSubject: true, subject: item.Subject, limit: item.Limit})
 			continue
 		}
+		low := false
 		if item.brought = cost; item.lacks() {
-			if c := item.cell; c.used+c.refused > 0 || ch.At-t.asides.at(item.Account).spaceAt >= topUpWithin {
-				t.report(item.Account, true, ch.At)
-			}
-			if item.cell.bucket {
+			if low = t.sayLow(item, ch.At); item.cell.bucket {
 				item.brought = 0 // it would lose them if the call were refused
 			} else {
 				item.brought = item.has
@@ -236,11 +234,26 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 		t.take(item, item.brought)
 		item.mark = item.cell.taken
 		t.out.needs = max(t.out.needs, t.asides.at(item.Account).created)
-		t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, hold: item.Hold, cost: cost, brought: item.brought})
+		t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, low: low, hold: item.Hold, cost: cost, brought: item.brought})
 	}
 	t.hop.code(t.out.add(hopKind))
 	t.sent.push(ch)
 	t.awaited++
+}
+
+// sayLow reports on an item that lacks units, unless it has just done so. It returns true if the hop can say all that there is to say.
+// In a large region that is most hops, since a small bucket has no float there.
+func (t *teller) sayLow(item *Item, now book.Time) (inHop bool) {
+	c, aside := item.cell, t.asides.at(item.Account)
+	switch isSilent := c.used+c.refused == 0; {
+	case isSilent && now-aside.spaceAt < topUpWithin:
+	case isSilent && c.bucket && c.tap.Room == 0:
+		aside.spaceAt = now
+		return true
+	default:
+		t.report(item.Account, true, now)
+	}
+	return false
 }
 
 // chargeAgain tries the purse again for a charge that lacked units. now may have been read before the call came.
