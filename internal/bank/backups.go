@@ -25,6 +25,7 @@ type replication struct {
 	flushing        draft
 
 	retires     bool // its node is stopping, and has given back its purse
+	stepsDown   bool // for a steadier gate (stalls.go)
 	closing     closing
 	nextToClose uint32
 	closedBy    uint64 // the flush that says so
@@ -203,7 +204,7 @@ func (b *bank) enlist(keeper bool) {
 		return
 	}
 	for _, g := range b.guests {
-		if g.Keeper != keeper || g.ID == b.self.ID || g.front || g.leaving || b.awake-g.heardAt > 2*heartbeat {
+		if g.Keeper != keeper || !b.mayBackUp(g) || b.isOutdone(g) {
 			continue
 		}
 		b.flushNow() // so that the copy begins with whole batches
@@ -271,10 +272,10 @@ func (b *bank) heir() (heir *backup) {
 	return heir
 }
 
-// handOver takes a step towards being replaced, if the bank's node is stopping or is a keeper. The bank serves until it is.
+// handOver takes a step towards being replaced, if the bank's node is stopping, is slow or is a keeper. The bank serves until it is.
 func (b *bank) handOver() (more bool) {
 	heir := b.heir()
-	isDue := heir != nil && (b.retires || b.self.Keeper && !heir.Keeper)
+	isDue := heir != nil && (b.retires || (b.self.Keeper || b.stepsDown) && !heir.Keeper)
 	if !b.setQuiet(isDue) || !isDue {
 		return false
 	}

@@ -277,6 +277,7 @@ func (b *bank) tick() (more bool) {
 	if b.beatAt == 0 || b.awake-b.beatAt >= heartbeat-heartbeat/10 {
 		b.beatAt = max(b.awake, 1)
 		b.tendSeats()
+		b.tendStalls()
 		b.tendHolders()
 		b.tendParked()
 		b.tendTransits()

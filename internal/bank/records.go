@@ -121,12 +121,15 @@ type ack struct {
 	notice uint64
 	at     book.Time
 	topUp  uint64 // the serial of the last that it has taken
+	// stalled is the thousandths of the recent time for which it has been.
+	stalled uint16
 }
 
 func (a *ack) code(c *coder) {
 	number(c, &a.notice)
 	number(c, &a.at)
 	number(c, &a.topUp)
+	number(c, &a.stalled)
 }
 
 // A report says what a gate has seen of an account since its last.

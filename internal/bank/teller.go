@@ -35,6 +35,9 @@ type teller struct {
 	gateTransit
 	settlings settlings // settling.go
 
+	stalls  stalls // stalls.go
+	stalled uint16 // as of the last tick
+
 	departure departure
 	swept     uint32  // in givingBack: the accounts below this have been
 	legacy    *legacy // what the last start could not give back
@@ -96,6 +99,7 @@ func (t *teller) endForGood() {
 // tick reports whether there is more to do at once.
 func (t *teller) tick(now Instant) (more bool) {
 	t.reach(now.Wall)
+	t.stalled = t.stalls.thousandths(now.Awake)
 	t.expire(now)
 	t.expireSettlings(now.Awake)
 	t.greet(now)
@@ -154,7 +158,9 @@ func (t *teller) greet(now Instant) {
 	}
 }
 
-func (t *teller) ack() { (&ack{t.lastNotice, t.latest, t.lastTopUp}).code(t.out.add(ackKind)) }
+func (t *teller) ack() {
+	(&ack{t.lastNotice, t.latest, t.lastTopUp, t.stalled}).code(t.out.add(ackKind))
+}
 
 // report tells the bank what a cell has seen, if that is anything or if it is low.
 func (t *teller) report(id uint32, low bool, now book.Time) {

@@ -81,7 +81,12 @@ func (w *world) startOn(d *disk, region int, r role) *process {
 	w.processes = append(w.processes, p)
 	w.tracef("%v starts", p)
 	var tick, redial func()
-	tick = func() { p.at(w.now+max(p.node.Tick(p.instant()), 50*time.Microsecond), tick) }
+	due := w.now + redialEvery
+	tick = func() {
+		p.node.Overslept(w.now - due)
+		due = w.now + max(p.node.Tick(p.instant()), 50*time.Microsecond)
+		p.at(due, tick)
+	}
 	redial = func() {
 		p.relink()
 		p.at(w.now+redialEvery, redial)

@@ -112,12 +112,13 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 	others := procs.NewYielder()
 	defer others.Close()
 	var awake clock.Awake
-	for {
+	for due := time.Now(); ; {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
+		d.Node.Overslept(time.Since(due))
 		var next time.Duration
 		for next == 0 { // each slice reads the time awake, which would otherwise stand still and never end the beat
 			now := d.clock.Now()
@@ -127,9 +128,13 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 				others.Yield()
 			}
 		}
+		due = time.Now().Add(min(next, longestTick))
 		timer.Reset(min(next, longestTick))
 		ticked()
 		d.Node.Warm()
+		if now := time.Now(); now.After(due) {
+			due = now // that was work, and no stall
+		}
 	}
 }
 
