@@ -95,6 +95,7 @@ func (b *bank) flushNow() {
 	b.toAll.push(promise{b.flushed, b.sellsUntil})
 	b.toGates.push(promise{b.flushed, b.sellsUntil})
 	m := &b.flushing
+	b.flushTickets(m)
 	for ids := range slices.Chunk(b.dirty, mostNamed) {
 		b.codeNames(m.add(namesKind), ids)
 		for _, id := range ids {
@@ -109,8 +110,6 @@ func (b *bank) flushNow() {
 	b.flushSubjects(m)
 	b.flushStakes(m)
 	b.flushSales(m)
-	b.stubs.flush(m)
-	b.openCalls.flush(m)
 	b.sealGifts(m)
 	b.version = version{b.tenure, b.flushed}
 	b.codeHead(m.add(flushKind))

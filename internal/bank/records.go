@@ -73,6 +73,7 @@ const (
 	stubsKind
 	firstsKind
 	placeKind
+	adjustmentKind
 	dunKind
 
 	// A gate that stops gives up its seat, and the bank says when it has asked for all that it needs (departure.go).

@@ -2,6 +2,7 @@ package bank
 
 import (
 	"math"
+	"time"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -10,10 +11,25 @@ import (
 // and is answered once the backups have that. So an heir has both or neither, and each ticket takes effect once.
 
 type settlements struct {
-	settlement   Settlement // room to work in
-	settled      []uint32   // the accounts that the settlements being read have touched
-	subjectHolds []subjectHolds
-	collecting   // tabs.go
+	settlement       Settlement // room to work in
+	settled          []uint32   // the accounts that the settlements being read have touched
+	adjusted         []uint32   // since the last flush (adjustments.go)
+	crowd, lastCrowd int        // settlements since the last flush, and in that one
+	subjectHolds     []subjectHolds
+	collecting       // tabs.go
+}
+
+const (
+	crowded    = 32
+	crowdWaits = 5 * time.Millisecond
+)
+
+// flushTickets comes before the rows of a flush.
+func (b *bank) flushTickets(m *draft) {
+	b.crowd, b.lastCrowd = 0, b.crowd
+	b.flushAdjustments(m)
+	b.stubs.flush(m)
+	b.openCalls.flush(m)
 }
 
 // takeSettling reads and answers a Settling.
@@ -26,6 +42,7 @@ func (b *bank) takeSettling(g *guest, c *coder) {
 	var outcomes Outcomes
 	s, all, now := &b.settlement, reader(records), max(b.time, min(head.at, b.time+TicketLasts))
 	for bit := uint64(1); len(all.b) > 0; bit <<= 1 {
+		b.crowd++
 		switch s.code(&all); {
 		case all.failed || bit == 0:
 			c.fail()
@@ -49,7 +66,8 @@ func (b *bank) takeSettling(g *guest, c *coder) {
 	b.tellSettled(g)
 	number(g.later.add(settledKind), &head.serial)
 	outcomes.code(&g.later.coder)
-	b.isHurried = true
+	// A flush wakes three processes. While settlements come in crowds, a later one or the beat will soon bring another.
+	b.isHurried = b.isHurried || b.lastCrowd < crowded || b.awake-b.flushedAt >= crowdWaits
 }
 
 func (s *skimmer) skimSettling(c *coder) {

@@ -24,6 +24,12 @@ type tab struct {
 	dunAt             book.Time // when the next is due, or zero
 	refusedAt         book.Time
 	isSettled, gained bool // by the settlements that are being read
+	// If isBacked is set, the backups have had the row of this lot with no debt, when the line had had backedHad (adjustments.go).
+	isAdjusted, isBacked bool
+	backedHad            float64
+	// Settlements have changed the pool by untold since toldAt, when a gate was last told how it stands.
+	untold float64
+	toldAt book.Time
 }
 
 func (t *tab) code(c *coder) {
@@ -47,7 +53,7 @@ func (v *vault) codeTab(c *coder, id uint32, r *row) {
 func (b *bank) tabOf(e entry, p *pile) *tab {
 	t, lot := b.tabs.at(e.id), lotOf(e, p)
 	if !e.hasTab || t.lot < lot {
-		e.hasTab, *t = true, tab{lot: lot, isSettled: t.isSettled}
+		e.hasTab, *t = true, tab{lot: lot, isSettled: t.isSettled, isAdjusted: t.isAdjusted}
 	}
 	return t
 }
@@ -148,9 +154,10 @@ func (b *bank) settleTab(e entry, h *Hold, at book.Time, isTimely bool) {
 		b.reviewLater(e)
 	}
 	b.lookLater(e.id)
+	t.untold += math.Abs(float64(h.Cost - h.Units))
 	if b.collect(e); h.Cost > h.Units && t.debt > 0 {
 		b.touch(e)
-		if t.duns = 0; t.dunAt == 0 || t.dunAt > b.time+dunEvery {
+		if t.duns, t.isBacked = 0, false; t.dunAt == 0 || t.dunAt > b.time+dunEvery {
 			b.dun(e, t)
 		}
 	}
@@ -176,7 +183,7 @@ func (b *bank) giveBack(e entry, p *pile, units float64, at book.Time) {
 	default:
 		return
 	}
-	b.changed(e, p)
+	b.adjust(e, p)
 }
 
 // collect pays as much of an account's debt as its pool can. A window's debt ends with the window.
@@ -192,7 +199,7 @@ func (b *bank) collect(e entry) {
 		if t.debt, p.left = t.debt-units, p.left-units; !e.Bucket {
 			p.used += units
 		}
-		b.changed(e, p)
+		b.adjust(e, p)
 	}
 }
 
@@ -203,8 +210,12 @@ func (b *bank) owes(e entry) bool { return e.hasTab && b.tabs.at(e.id).debt > 0 
 func (b *bank) tellSettled(to *guest) {
 	for _, id := range b.settled {
 		e, t := entry{id, b.book.Account(id), b.rows.at(id)}, b.tabs.at(id)
-		b.tellStanding(&to.later, e, t.gained)
-		if t.gained && b.time-t.refusedAt <= tuning.UnitsComeIn+heartbeatTime {
+		wakes := t.gained && b.time-t.refusedAt <= tuning.UnitsComeIn+heartbeatTime
+		if wakes || t.untold > 0 && (t.untold*noticeable > e.latest.left || b.time-t.toldAt > tuning.ReportAfter) {
+			t.untold, t.toldAt = 0, b.time
+			b.tellStanding(&to.later, e, t.gained)
+		}
+		if wakes {
 			t.refusedAt = 0
 			for _, g := range b.guests {
 				if g != to && !g.Keeper {
@@ -218,6 +229,9 @@ func (b *bank) tellSettled(to *guest) {
 }
 
 const heartbeatTime = book.Time(heartbeat / 1e6)
+
+// A gate is told at once of settlements that change a pool by one part in so many.
+const noticeable = 1000
 
 func (b *bank) tellStanding(m *draft, e entry, gained bool) {
 	s := standing{account: e.id, lot: b.tabs.at(e.id).lot, gained: gained}

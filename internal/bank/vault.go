@@ -265,6 +265,8 @@ func (v *vault) read(k kind, c *coder) {
 		v.readStake(c)
 	case debtsKind:
 		v.readDebts(c)
+	case adjustmentKind:
+		v.readAdjustment(c)
 	case stubsKind:
 		v.stubs.readPage(c)
 	case firstsKind:

@@ -10,3 +10,16 @@
 - `replay` names a key, and exits with 3, if somebody took a scope from it after the restore.
 - Given only an id, `key show` [cannot tell](ca11-false-proof-lifts-a-revocation.md) whether a voided revocation stands, and says so.
 - Without `-race`, `TestAlone_TheGRPCPortHoldsOnlySoManyBytes` missed its bar of 400 MiB in 6 of 27 runs, by up to 36 MiB. That counts the test's own client.
+
+## Changes and bills that wait
+
+This adds to [the manual](../../docs/known-issues.md), and is kept current. These do have remedies.
+
+| Bug | What to do |
+|---|---|
+| In simulation, a revocation can wait a minute [on a narrow uplink](l13-narrow-uplink.md), or 10 s [on bad links](two-lame-leaders.md). | Send it to another keeper. |
+| A large revocation [waits seconds](k16-tenants-revocation-waits.md) while several tenants flood the keepers. | Revoke ten keys at a time, or as an operator. |
+| A list of revocations [is refused](o5-grown-list.md) once its token has revoked 500,000 unknown ids. | Use another token. |
+| A flood of handshakes [keeps a distant client out](k1-k5-strangers-connections.md). | Firewall it, or use our clients with `ca.pem`. |
+| An edit that names a future key's id [is rejected](te6-decoy-deflects-a-limit.md), if its tenant has made a key of that id. | Put the key first, or revoke the decoy. |
+| Bills [wait for gates](format-8-gates-awaited.md) that were running when a cluster of 0.1.0 was migrated with `--forfeit`. | Stop gates before keepers, and do not force it. |

@@ -71,3 +71,18 @@ If it cannot be known what a window has spent, it stays closed, and `migrate` sa
 | Shorter | It stays closed until it ends, and a token bucket counts as empty at the stop. |
 
 A window that begins over ten seconds after the stop is whole.
+
+## When a node is late
+
+This adds to [the manual](../../docs/upgrades.md#from-010-020-or-030), and is kept current.
+
+| If | Then |
+|---|---|
+| A keeper starts on a disk that was not migrated | It stops, and leaves the disk untouched. |
+| A node of the old release is still running | Keepers ignore an old keeper, and wait for it if it votes. An old gate logs "upgrade this gate", and answers `stale`. |
+| A region's gates start late | Limits in the other regions wait up to 30 s for them, and answer 503 meanwhile. After that, buckets lose most of what they had saved, and refill as usual. |
+| A gate starts late, or without its folder | Its region refuses the subjects of limits with `per` until it has that gate's counts. After five minutes it stops waiting: their windows stay shut until they end, and their buckets count as empty at the stop. |
+| A gate crashed shortly before the stop | Windows under an hour that were open then stay closed until they end. So do the subjects' windows of its region. |
+
+With 120,000 tenants that each had a bucket and a month, and 4.8M keys, step 1 took 15 s, step 3 took 4 s and 0.8 GB of memory, and step 4 took 15 s.
+That was one run, with five keepers and ten gates on 12 cores of a busy machine.

@@ -212,6 +212,9 @@ func (j *judge) payOpen(c *call, own *account, item *bank.Item) {
 
 // checkPlaces has a subject take every place, long after its last call.
 func (h *history) checkPlaces(a *account, region int) {
+	if deal := h.log.ledger.Book().DealAt(book.Never); deal.Since[slices.Index(h.log.ledger.Book().Regions(), regionName(region))] == deal.Number && h.wall() < deal.From+1000*book.Time(a.hold+1) {
+		return // its line is new, and allows for calls that the last one left open
+	}
 	for range a.latest().limit {
 		c := &bank.Charge{Items: []bank.Item{{Account: a.id, Cost: 1, Limit: a.latest().limit, PerSubject: true, Hold: a.hold}}}
 		pick(h.world, h.running(region, gate)...).charge(c, func(bool) {

@@ -48,9 +48,7 @@ func (a *Answer) bill(t *ticket.Ticket) {
 			t.Bills[at].Units = max(t.Bills[at].Units, units)
 		}
 	}
-	if more := t.Bills[0].Units - int64(max(a.Cost, 1)); more > 0 {
-		a.meter.Adjust(t.Tenant, nil, more, a.At.Wall)
-	}
+	a.Cost = uint32(t.Bills[0].Units)
 	for _, b := range t.Bills[said:] {
 		a.meter.Adjust(t.Tenant, b.Meter, b.Units, a.At.Wall)
 	}
