@@ -172,7 +172,6 @@ func (d *Driver) Serve(conn *link.Conn, peer book.Node, other func(Frame) error)
 		}
 		defer d.removeLink(peer.ID, l)
 		d.Node.LinkUp(peer, d.Now())
-		conn.Ride(func() bool { return !d.Node.IsBank() }) // a bank answers at once, so that a receipt is there for the gate's next turn
 	}
 	take := func(b []byte) (err error) {
 		switch f := Frame(b); {

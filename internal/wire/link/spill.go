@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/sys/ride"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
@@ -70,8 +69,6 @@ func (c *Conn) SendJoined(head, body []byte) error {
 // A spilling socket lies under TLS, which cannot resume a write that was cut short.
 type spilling struct {
 	watched
-	rider *ride.Rider // these two are the reader's
-	rides func() bool // nil if it never does
 
 	mu      sync.Mutex // guards the rest, and is never held while waiting
 	most    int        // zero while writes may wait
@@ -81,22 +78,6 @@ type spilling struct {
 
 func newSpilling(raw net.Conn) *spilling {
 	return &spilling{watched: watched{socket.Quiet(socket.TolerateLoss(raw))}}
-}
-
-// Ride has the Conn read only when the process is awake anyway, for as long as wanted says so (package ride).
-func (c *Conn) Ride(wanted func() bool) {
-	c.receiving.Lock()
-	defer c.receiving.Unlock()
-	c.spill.rider, c.spill.rides = ride.NewRider(c.raw), wanted
-}
-
-func (s *spilling) Read(p []byte) (int, error) {
-	if s.rides != nil {
-		if n := s.rider.Read(p, s.rides()); n > 0 {
-			return n, nil
-		}
-	}
-	return s.watched.Read(p)
 }
 
 func (s *spilling) Write(p []byte) (int, error) {

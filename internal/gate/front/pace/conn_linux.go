@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tollgate/tollgate/internal/sys/procs"
-	"github.com/tollgate/tollgate/internal/sys/ride"
 	"github.com/tollgate/tollgate/internal/sys/socket"
 )
 
@@ -72,9 +71,6 @@ func (c *conn) Read(b []byte) (int, error) {
 		return 0, nil
 	}
 	if c.drained {
-		if c.pacer.pacing {
-			ride.Stop() // first, so that what riders answer shares the write
-		}
 		c.beforeWait()
 		if pause := c.pacer.Pause(c.read, time.Since(c.opened), c.amount); pause > 0 {
 			c.pause(pause)
