@@ -28,8 +28,11 @@ type bank struct {
 	began      time.Duration
 	awaitsSeal bool   // as a keeper that follows a crash; it does nothing meanwhile (keepers.go)
 	generation uint32 // rises when every row must look at its reserve again; never zero
-	guests     []*guest
-	beatAt     time.Duration
+	// A gate that follows a crash knows how little was sold of the buckets that had a slack, and had been used since blankBefore.
+	trustsSlack bool
+	blankBefore book.Time
+	guests      []*guest
+	beatAt      time.Duration
 
 	replication // backups.go
 	notices     // notices.go
@@ -83,6 +86,7 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
 	if !v.exact && v.sellsUntil > v.lastCrash() {
+		b.blankBefore, b.trustsSlack = v.blank, !n.self.Keeper
 		v.blank, v.crashes = max(v.blank+1, v.sellsUntil-poolsStop), append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
 	}
 	b.awaitsSeal = !v.exact && n.self.Keeper && post.Continues

@@ -34,7 +34,8 @@
 //     Between banks they pass exactly once. A sale is undone only on the word of its gate that no caller has had it (receipts.go).
 //  7. Reserve. Nobody spends from a window whose reserve is negative.
 //  8. Backups first. Nothing leaves the bank until every backup has the rows behind it. The exception is a sale
-//     from a fleeting account, up to a time that an heir can know: it takes those pools as empty until then (keepers.go).
+//     from a fleeting account, up to a time that an heir can know: it takes those pools as empty until then (keepers.go),
+//     or a small bucket as lacking its slack (slack.go).
 //  9. Heirs. Only a backup that the log lists goes on with a line, and the log lists one only once it has every row.
 //     A keeper stays listed when a gate takes over after a crash (resume.go).
 //  10. Tickets. A call that can be settled pays its estimate. Its line takes the ticket once, in the flush that has the refund, the debt or the

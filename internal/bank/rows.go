@@ -49,11 +49,11 @@ func (b *bank) reuse(e entry) {
 
 // wipe takes away what an earlier bank may have sold unknown to its backups (rule 8).
 func (b *bank) wipe(e entry) {
-	if e.blank, e.generation = b.blank, 0; !e.Period.Fleeting() || e.Born > b.blank {
-		return
+	mayBeSold := e.Period.Fleeting() && e.Born <= b.blank
+	if mayBeSold && e.Bucket {
+		b.emptyBucket(e)
 	}
-	if e.Bucket {
-		e.latest.level = level{asOf: max(e.latest.asOf, min(b.blank, b.time))}
+	if e.blank, e.generation = b.blank, 0; !mayBeSold || e.Bucket {
 		return
 	}
 	for _, p := range e.piles() {
@@ -88,7 +88,11 @@ func (b *bank) changesFrom(e entry) book.Time {
 	if e.Bucket {
 		return max(e.latest.asOf, b.time)
 	}
-	return max(b.reach()+1, e.latest.dealtAt+1, e.float.from) // an earlier bank's clock may have been ahead
+	from := max(b.reach()+1, e.latest.dealtAt+1, e.float.from) // an earlier bank's clock may have been ahead
+	if d := b.book.Deal(e.loans.deal); d != nil {              // and so may a giver's, whose gift has ended the loans of earlier deals
+		from = max(from, d.From)
+	}
+	return from
 }
 
 // A division is how an account is divided under one regime.
@@ -154,8 +158,8 @@ func (b *bank) fill(e entry, t book.Time) bool {
 		if r.HasRivals() {
 			pool, _ = b.leastPool(e, t, pool, d.held)
 		}
-		if e.Period.Fleeting() && t < b.blank && e.Born <= b.blank {
-			pool.Flow, pool.until = 0, min(pool.until, b.blank)
+		if e.Period.Fleeting() && t < e.blank && e.Born <= e.blank {
+			pool.Flow, pool.until = 0, min(pool.until, e.blank)
 		}
 		return pool.allowFor(b.tolerance, &r)
 	})

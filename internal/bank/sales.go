@@ -119,8 +119,11 @@ func (b *bank) sell(g *guest, e entry, p *pile, units, mark float64) {
 	if isLasting(e.Account) {
 		b.keepTopUp(g, &u)
 	}
-	p.left -= units
-	u.code(g.to(b.changed(e, p)).carries(b.book, e.id).add(topUpKind))
+	waits := e.Bucket && b.passesSlack(e, units)
+	if p.left -= units; e.Bucket {
+		b.useSlack(e, units)
+	}
+	u.code(g.to(b.changed(e, p) || waits).carries(b.book, e.id).add(topUpKind))
 }
 
 func (b *bank) takeHop(g *guest, h *hop) {
@@ -189,7 +192,7 @@ func (b *bank) waits(p *payment) (waits bool) {
 	}
 	for _, pile := range p.piles {
 		if pile != nil && p.owed > 0 && (pile.till < p.owed || pile.tillFrom > b.backed) {
-			waits = b.changed(p.entry, pile) || waits
+			waits = b.changed(p.entry, pile) || p.Bucket && b.passesSlack(p.entry, p.owed) || waits
 		}
 	}
 	return waits
@@ -197,6 +200,9 @@ func (b *bank) waits(p *payment) (waits bool) {
 
 // pay takes what a payment owes. A front has no purse, so the bank keeps a till for its calls.
 func (b *bank) pay(g *guest, p *payment, cost float64) {
+	if p.owed > 0 && p.Bucket {
+		b.useSlack(p.entry, p.owed)
+	}
 	for _, pile := range p.piles {
 		if pile == nil {
 			continue

@@ -68,10 +68,15 @@ func (b *bank) leftEverywhere(e entry, p *pile, n *news) (left float64, ok bool)
 	left, ok = own.left-float64(deposited), own.settled && !b.book.AwaitsDeposits(b.time)
 	now, heardAt := logged{}, book.Never
 	for region, peer := range b.peers {
-		if peer.line != 0 && b.book.Replaced(e.id, w, peer.line) == 0 { // or else all that it has is owed to the log
+		if peer.line == 0 {
+			continue
+		}
+		// A line that is away owes the log all that it has, once an operator has granted units in its place. One that is dealt may have had more since.
+		if owed := b.book.Replaced(e.id, w, peer.line); owed == 0 || b.book.DealAt(b.time).Lines[region] == peer.line {
 			drawn, deposited := b.book.Granted(e.id, w, peer.line)
 			now.lines[region], now.drawn = peer.line, now.drawn+drawn
-			left, ok, heardAt = left+n.last[region].left-float64(deposited), ok && n.last[region].settled, min(heardAt, n.heardAt[region])
+			has := n.last[region].left - float64(deposited)
+			left, ok, heardAt = left+has-min(float64(owed), max(has, 0)), ok && n.last[region].settled, min(heardAt, n.heardAt[region])
 		}
 	}
 	if own != n.last[b.region] || now != n.logged {

@@ -76,7 +76,9 @@ type row struct {
 	isDirty     bool
 	isDue       bool // for a review
 	isOverdrawn bool
-	hasTab      bool // backups do have this one
+	hasTab      bool       // backups do have this one
+	slack       slackState // and this (slack.go)
+	unbacked    float32    // what has been sold of the slack
 
 	created uint64    // as in the account; zero if it has never been used
 	blank   book.Time // the vault's, when the row was last used
@@ -185,6 +187,12 @@ func (v *vault) codeRow(c *coder, id uint32) {
 	number(c, &r.notice)
 	number(c, &r.blank)
 	r.loans.code(c)
+	isSlack := r.slack == hasSlack
+	if c.flags(&isSlack); c.reading {
+		if r.slack = noSlack; isSlack {
+			r.slack = hasSlack
+		}
+	}
 	v.codeTab(c, id, r)
 }
 

@@ -40,3 +40,45 @@ func TestABankThatWakesSellsNothingOfTheFloatsThatItsKeeperHasLeased(t *testing.
 		}
 	}
 }
+
+func TestABanksDeathFailsFewCalls(t *testing.T) {
+	t.Parallel()
+	failed := func(fault func(*run)) (calls float64) {
+		res, err := crowd{scenario: "real", gates: 10, every: 97, seed: 1, lasts: 14 * time.Second, warmUp: 10 * time.Second, fault: fault}.play()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, n := range res.failed {
+			calls += n
+		}
+		return calls
+	}
+	if more := failed(func(r *run) { r.bankOf(0).kill(false) }) - failed(nil); more > 20_000 {
+		t.Errorf("%.0f more calls failed than with no fault", more)
+	}
+}
+
+// Each sale is within the slack or has waited, so the heir may go on from its copy.
+func TestAnHeirTakesFromASmallBucketWhatMayHaveBeenSold(t *testing.T) {
+	const burst = 40
+	for before := 1; before < burst; before++ {
+		r := story([]int{1}, bucket(1, time.Second, burst))
+		heir := r.world.start(0, gate)
+		r.runFor(5 * time.Second)
+		began, old := r.now, r.bankOf(0)
+		r.call(heir, 0, 1)
+		r.runFor(200 * time.Millisecond)
+		paid := 1
+		for range before {
+			if r.call(old, 0, 1) == bank.Paid {
+				paid++
+			}
+		}
+		old.kill(false)
+		r.runFor(500 * time.Millisecond)
+		after := r.burst(heir, 0, burst)
+		if most := burst + int((r.now-began)/time.Second); paid+after > most {
+			t.Errorf("overspent: %d calls were paid and then %d, of %d", paid, after, most)
+		}
+	}
+}

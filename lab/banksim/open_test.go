@@ -53,23 +53,3 @@ func TestAMinuteOutlastsADeadKeeperAndNoLeader(t *testing.T) {
 		t.Errorf("%d calls were refused", refused)
 	}
 }
-
-func TestABanksDeathFailsFewCalls(t *testing.T) {
-	t.Parallel()
-	if knownbug.Shows(t, "heirs-pools-are-empty", "more calls failed") {
-		return
-	}
-	failed := func(fault func(*run)) (calls float64) {
-		res, err := crowd{scenario: "real", gates: 10, every: 97, seed: 1, lasts: 14 * time.Second, warmUp: 10 * time.Second, fault: fault}.play()
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, n := range res.failed {
-			calls += n
-		}
-		return calls
-	}
-	if more := failed(func(r *run) { r.bankOf(0).kill(false) }) - failed(nil); more > 20_000 {
-		t.Errorf("%.0f more calls failed than with no fault", more)
-	}
-}

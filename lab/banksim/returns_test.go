@@ -49,3 +49,15 @@ func TestAGateThatStopsSaysNothingOfIdleLimits(t *testing.T) {
 		t.Errorf("%d were left of the limit that was called once, and %d of the idle one", a, b)
 	}
 }
+
+func TestARecallFindsNothingAtAGateThatHasGivenUpItsSeat(t *testing.T) {
+	const limit = 20_000
+	r := story([]int{3}, window(limit, time.Hour))
+	r.runUntil(r.start + time.Hour + time.Minute)
+	p := r.otherGate(0)
+	p.node.Stop(p.instant()) // and its process lingers
+	r.runFor(5 * time.Second)
+	if paid := r.spendAll(r.bankOf(0), 0); paid != limit {
+		t.Errorf("overspent or stranded: %d of %d were paid", paid, limit)
+	}
+}

@@ -72,7 +72,7 @@ var rules = []struct {
 	{"6 a gift is repeated", "stranded", []patch{{"mail.go", "r.mailed, r.repeatedAt = first-1, b.awake", "r.repeatedAt = b.awake"}}},
 	{"6 a gate that stops gives back its units", "stranded", []patch{{"departure.go", "units: max(l.left, 0)", "units: 0"}}},
 	{"6 and its seat", "stranded", []patch{{"departure.go", "vacant++", "_ = v"}}},
-	{"6 whose part of a window counts once", "overspent|panic", []patch{{"departure.go", "if p.vacancies == 0 {", "if true {"}, {"departure.go", " && !h.vacated.covers(p) }", " }"}}},
+	{"6 whose part of a window counts once", "overspent|panic", []patch{{"teller.go", "t.departure, t.spans = saidGoodbye, nil", "t.departure = saidGoodbye"}}},
 
 	{"7 a gate spends nothing of an overdrawn window", "overspent", []patch{{"purse.go", "; c.frozen {", "; false {"}}},
 	{"7 nor does a bank", "overspent", []patch{{"sales.go", " || b.isFrozen(e, pile, last)", ""}}},
@@ -82,6 +82,8 @@ var rules = []struct {
 	{"8 so does a gift", "overspent|panic", []patch{{"mail.go", "if next.flush > b.backed {", "if false {"}}},
 	{"8 for every backup", "overspent", []patch{{"backups.go", "if to.state != copying {", "if to.state != copying && !to.isLost {"}}},
 	{"8 an heir's fleeting pools are empty", "overspent", []patch{{"bank.go", "if !v.exact && v.sellsUntil > v.lastCrash() {", "if false {"}}},
+	{"8 a small bucket's lacks its slack", "overspent", []patch{{"slack.go", "max(l.left-poolSlack, 0)", "max(l.left, 0)"}}},
+	{"8 beyond which a sale waits", "overspent", []patch{{"slack.go", "+units > poolSlack", "+units < 0"}}},
 	{"8 a keeper's are until its appointment is known", "overspent", []patch{{"bank.go", "!v.exact && n.self.Keeper && post.Continues", "false"}}},
 	{"8 and until then it goes by the seats that it knows of", "overspent|at phase", []patch{{"rows.go", " || b.isSeatingUnbacked(usedAt)", ""}}},
 	{"8 a window is said to be spent only once the backups know", "reached early", []patch{{"rows.go", "!e.Bucket && e.flush > b.backed", "false"}}},
@@ -135,7 +137,7 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 }
 
 // witnesses are the seeds, and the stories of rules that those seldom reach.
-const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestABankThatWakes"
+const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
 
 // playWith builds the tests from edited source, and returns a function that plays some seeds and returns what that printed.
 func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byte {
