@@ -1357,15 +1357,16 @@ components:
         per:
           description: |-
             If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
-            value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs the scope "region".
+            value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs a `scope`.
           type: string
         plan:
           description: Set by the keeper, in an answer, if the tenant has the limit
             from this plan.
           type: string
         scope:
-          description: 'Where the limit is counted. Empty means over all regions together.
-            With `per` it must be "region": each region counts by itself.'
+          description: |-
+            Where the limit is counted. Without `per`, empty means over all regions together. With `per` it must be "region", for each region
+            to count by itself, or "global", for all regions together. Addresses cannot be global.
           type: string
         shadow:
           description: Counted and reported, never enforced.
@@ -1988,6 +1989,11 @@ components:
           description: What has yet to be drawn. Only a large limit with a long window
             has a reserve.
           format: int64
+          type: string
+        scope:
+          description: 'With `per`: "region", or "global". A global subject''s `shares`
+            say only where its units are, and their `spent` means nothing but as a
+            sum.'
           type: string
         shares:
           items:

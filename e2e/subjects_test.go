@@ -73,12 +73,18 @@ func TestLimitsForEachSubject(t *testing.T) {
 		"addresses":        subjectsByAddress,
 		"a plan":           subjectsOfAPlan,
 		"all or none":      subjectsBesideATenantsLimit,
+
+		"global, by every way": func(w world) { w.globalSubjectsByEveryWay("http://" + proxyPort.Address()) },
+		"global, on a plan":    globalSubjectsOfAPlan,
+		"global, and held":     globalSubjectsThatWait,
+		"global, and settled":  globalSubjectsThatSettle,
 	})
 	w.together(map[string]func(world){
 		"clean restarts": subjectsThroughCleanRestarts,
 		"a region stops": subjectsThroughARegionsStop,
 		"a crash":        subjectsThroughACrash,
 	})
+	w.step("global, through a crash", globalSubjectsThroughACrash)
 }
 
 func (w world) subjectsByEveryWay(proxy string) {

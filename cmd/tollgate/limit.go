@@ -29,6 +29,7 @@ func (c *cli) limitPut() *cobra.Command {
   tollgate limit put acme refunds 1000/1d --method POST --path-prefix /v1/refunds --cost 5
   tollgate limit put acme captures 10/1s --methods POST,PUT --path '/v1/charges/*/capture'
   tollgate limit put acme each-key 25/1s --per key --scope region
+  tollgate limit put acme exports 10/1h --per key --scope global
   tollgate limit put acme tokens 1000000/month --cost-from-call
   tollgate limit put acme chat 90000/1m --cost 2000 --cost-from-answer --free-on 5xx
   tollgate limit put acme at-once 20/open --hold-seconds 300
@@ -80,8 +81,8 @@ func (c *cli) limitPut() *cobra.Command {
 	f.Var(decimal[uint32]{&limit.WaitMs}, "wait-ms", "hold a call for up to so many `milliseconds` while units come from other regions, in place of share_empty (at most 1000)")
 	f.StringSliceVar(&limit.Methods, "methods", nil, "charge only calls with one of these `methods`, with commas between")
 	f.StringVar(&limit.Path, "path", "", "charge only calls whose whole path fits this `pattern`: * is one segment, and a last ** is any number")
-	f.StringVar(&limit.Per, "per", "", "give each `subject` the limit for itself: key, ip or attr:NAME; it needs --scope region")
-	f.StringVar(&limit.Scope, "scope", "", "with --per: `region`, since each region counts such a limit by itself")
+	f.StringVar(&limit.Per, "per", "", "give each `subject` the limit for itself: key, ip or attr:NAME; it needs --scope")
+	f.StringVar(&limit.Scope, "scope", "", "with --per: `region`, for each region to count by itself, or global, for all regions together")
 	f.BoolVar(&limit.CostFromCall, "cost-from-call", false, "a call spends the number in its Tollgate-Cost, or else --cost")
 	f.StringVar(&limit.Meter, "meter", "", "a call spends the item of its Tollgate-Cost with this `name`, as in tokens=1200, or else --cost")
 	f.BoolVar(&limit.CostFromAnswer, "cost-from-answer", false, "a call holds its cost as an estimate, until its ticket is settled with the real cost")

@@ -54,17 +54,26 @@ func (c *cli) quota() *cobra.Command {
 }
 
 func printSubject(w *tollgatev1.QuotaWindow) {
-	spent := pick(w.Open, "open", "spent")
+	spent, isGlobal := pick(w.Open, "open", "spent"), w.Scope == "global"
 	if w.Open {
 		fmt.Printf("%s: %d calls open at once%s in each region\n", w.Name, w.Limit, pick(w.Per != "", ", per "+w.Per, ""))
 	} else {
-		fmt.Printf("%s: %d units every %d s%s, per %s in each region\n", w.Name, w.Limit, w.WindowSeconds, pick(w.Burst > 0, fmt.Sprint(" with a burst of ", w.Burst), ""), w.Per)
+		fmt.Printf("%s: %d units every %d s%s, per %s %s\n", w.Name, w.Limit, w.WindowSeconds, pick(w.Burst > 0, fmt.Sprint(" with a burst of ", w.Burst), ""), w.Per,
+			pick(isGlobal, "over all regions", "in each region"))
 	}
 	switch {
 	case w.Subject == nil && w.Per != "":
 		fmt.Println("name one with --subject to see its count")
 	case len(w.Shares) == 0: // a tenant's token is not told of regions
 		fmt.Printf("%d %s, in all regions together\n", w.Spent, spent)
+	case isGlobal:
+		t, isSilent := newTable("REGION", "HAS"), false
+		for _, s := range w.Shares {
+			t.row(s.Region, pick(s.SilentGates > 0, "unknown", fmt.Sprint(s.Share)))
+			isSilent = isSilent || s.SilentGates > 0
+		}
+		t.Flush()
+		fmt.Printf("%s%d spent, in all regions together\n", pick(isSilent, "at least ", ""), w.Spent)
 	default:
 		t := newTable("REGION", strings.ToUpper(spent), "LEFT")
 		for _, s := range w.Shares {

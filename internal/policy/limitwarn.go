@@ -52,7 +52,7 @@ func doubtLimit(l *tollgatev1.Limit) (doubts []string) {
 	if l.GetCostFromAnswer() && l.GetCost() == 0 && !TakesCallsCost(l) {
 		doubts = append(doubts, "a call holds only 1 unit until it is settled, so many at once can pass the limit by far: give it a cost near that of a usual call")
 	}
-	if l.GetPer() != "" && l.GetBurst() == 0 && l.GetWindowSeconds() > 60 && !l.GetShadow() {
+	if l.GetPer() != "" && !IsGlobal(l) && l.GetBurst() == 0 && l.GetWindowSeconds() > 60 && !l.GetShadow() {
 		doubts = append(doubts, "a region's loss of power can refuse all of its subjects until the window ends: a bucket would go on refilling, so consider a burst")
 	}
 	return doubts

@@ -18,6 +18,7 @@ const (
 	perIP       = "ip"
 	perAttr     = "attr:" // and the attribute's name
 	scopeRegion = "region"
+	scopeGlobal = "global"
 )
 
 // PerOf returns what a limit is counted by, in lower case. It is empty for a limit on the whole tenant.
@@ -25,6 +26,9 @@ func PerOf(l *tollgatev1.Limit) string {
 	per := strings.ToLower(l.GetPer())
 	return per[:min(len(per), len(perAttr)+MaxAttrName)] // a valid one is no longer
 }
+
+// IsGlobal reports whether each subject has a limit over all regions together.
+func IsGlobal(l *tollgatev1.Limit) bool { return l.GetScope() == scopeGlobal }
 
 // NeedsFacts reports whether a limit goes by a call's own cost, or by one of its attributes.
 func NeedsFacts(l *tollgatev1.Limit) bool { return TakesCallsCost(l) || isPerAttr(PerOf(l)) }
@@ -91,12 +95,15 @@ func validSubject(l *tollgatev1.Limit) error {
 		return fmt.Errorf("per: %w", errAttrName)
 	case !isAttr && per != perKey && per != perIP:
 		return fmt.Errorf("per: %.40q is not key, ip or attr:NAME", per)
+	case IsGlobal(l) && per == perIP:
+		return errors.New(`scope: a limit per ip needs the scope "region", because regions tell each other of every global subject, and strangers can make up addresses without end`)
+	case IsGlobal(l):
 	case l.Scope != scopeRegion:
-		return errors.New(`scope: a limit with per needs the scope "region", because each region counts it by itself: a subject that calls in two regions has it twice`)
+		return errors.New(`scope: a limit with per needs the scope "region", for each region to count it by itself, or "global", for all regions together`)
 	case l.CalendarMonth:
-		return errors.New("calendarMonth: a limit with per has a window of at most a day, because a gate's crash refuses its subjects until the window ends")
+		return errors.New(`calendarMonth: a limit with per and the scope "region" has a window of at most a day, because a region's loss of power refuses its subjects until the window ends: use the scope "global"`)
 	case l.WaitMs > 0:
-		return errors.New("waitMs: a limit with per gets no units from other regions, so there is nothing to wait for: leave it out")
+		return errors.New(`waitMs: a limit with the scope "region" gets no units from other regions, so there is nothing to wait for: leave it out`)
 	}
 	return nil
 }

@@ -199,7 +199,9 @@ func NamedLimit(tenant string, l scenario.Limit) *tollgatev1.Limit {
 		WaitMs: uint32(l.Wait.Milliseconds()), Path: l.Path, Methods: l.Methods, Cost: uint32(l.Cost.Int()), CostFromCall: l.CostFromCall, Shadow: l.Shadow,
 		CostFromAnswer: l.CostFromAnswer,
 	}
-	if l.Per != "" {
+	if l.Global {
+		def.Per, def.Scope = l.Per, "global"
+	} else if l.Per != "" {
 		def.Per, def.Scope = l.Per, "region"
 	}
 	return def

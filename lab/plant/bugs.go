@@ -268,6 +268,16 @@ var Bugs = []Bug{
 		Edits: []Edit{{"internal/bank/subjectcopies.go", "ahead <= uint64(s.debts.Highest())", "ahead <= uint64(s.debts.Highest()) && !b.book.Account(s.id).Bucket"}},
 	},
 	{
+		Name: "give-a-stake-twice", Promise: verify.Bounded, Scenario: "subjects",
+		About: "a region that gives away units of a global subject keeps them too",
+		Edits: []Edit{{"internal/bank/staketrade.go", "e.traded-g.share, e.left-g.units,", "e.traded-g.share, e.left,"}},
+	},
+	{
+		Name: "forget-a-stake", Promise: verify.Bounded, Scenario: "subjects",
+		About: "after a takeover, a global subject has again what the region was dealt",
+		Edits: []Edit{{"internal/bank/stakerows.go", "s.isDirty = false; s.created != 0", "s.isDirty = false; s.created == 1<<63"}},
+	},
+	{
 		Name: "split-a-network", Promise: verify.Bounded, Scenario: "subjects",
 		About: "each address of one /64 has a count of its own",
 		Edits: []Edit{{"internal/policy/subject.go", "binary.BigEndian.Uint64(ip[:])", "binary.BigEndian.Uint64(ip[:]) ^ binary.BigEndian.Uint64(ip[8:])"}},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -28,6 +29,8 @@ var (
 		{Limit: 300, CalendarMonth: true}, {Limit: 2000, CalendarMonth: true}, {Limit: 300, CalendarMonth: true, WaitMs: 500},
 		{Limit: 15, WindowSeconds: 1, Burst: 60}, {Limit: 60, WindowSeconds: 60, Burst: 200},
 		{Limit: 20, WindowSeconds: 15, Per: "key"}, {Limit: 40, WindowSeconds: 86400, Per: "key"}, {Limit: 30, WindowSeconds: 60, Burst: 30, Per: "key"},
+		{Limit: 100, CalendarMonth: true, Per: "key", Scope: "global"}, {Limit: 60, WindowSeconds: 15, Per: "key", Scope: "global"},
+		{Limit: 60, WindowSeconds: 60, Burst: 60, Per: "key", Scope: "global"},
 	}
 	accountEdits = []string{"none", "none", "raise", "lower", "swing", "move", "enforce"}
 )
@@ -144,7 +147,7 @@ func (h *history) playAccount(ctx context.Context, limit definition) {
 func (t definition) request() object {
 	limit := object{"name": t.Name, "limit": t.Limit, "windowSeconds": t.WindowSeconds, "calendarMonth": t.CalendarMonth, "burst": t.Burst, "cost": t.Cost, "waitMs": t.WaitMs, "shadow": t.Shadow}
 	if t.Per != "" {
-		limit["per"], limit["scope"] = t.Per, "region"
+		limit["per"], limit["scope"] = t.Per, cmp.Or(t.Scope, "region")
 	}
 	return limit
 }
@@ -167,7 +170,7 @@ func (t definition) gapOfCalls(inAllRegions bool) time.Duration {
 	if t.Burst > 0 {
 		calls = float64(t.Limit)/float64(t.WindowSeconds) + float64(t.Burst)/spentIn.Seconds()
 	}
-	if t.Per != "" && inAllRegions {
+	if t.Per != "" && !t.isGlobal() && inAllRegions {
 		calls *= 5
 	}
 	return time.Duration(float64(time.Second) / calls)

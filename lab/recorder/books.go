@@ -23,6 +23,7 @@ type definition struct {
 	Limit, Burst                        int64     `json:",string,omitempty"`
 	WindowSeconds, Cost, WaitMs         int64     `json:",omitempty"`
 	Key, Method, PathPrefix, Path, Per  string    `json:",omitempty"`
+	Scope                               string    `json:",omitempty"`
 	Methods                             []string  `json:",omitempty"`
 	Shadow, CalendarMonth, CostFromCall bool      `json:",omitempty"`
 	Envoy                               *struct{} `json:",omitempty"` // such a limit meets no key's calls
@@ -30,17 +31,21 @@ type definition struct {
 
 // A count outlives every edit that keeps these.
 type count struct {
-	name, per string
-	length    int64
-	bucket    bool
+	name, per      string
+	length         int64
+	bucket, global bool
 }
 
 func (t definition) count() count {
-	return count{t.Name, t.Per, cmp.Or(t.WindowSeconds, month), t.Burst > 0}
+	return count{t.Name, t.Per, cmp.Or(t.WindowSeconds, month), t.Burst > 0, t.isGlobal()}
 }
+
+func (t definition) isGlobal() bool { return t.Scope == "global" }
 
 func (n count) kind() string {
 	switch {
+	case n.global:
+		return " (for each subject, over all regions)"
 	case n.per != "":
 		return " (for each subject)"
 	case n.length <= 10:
@@ -86,7 +91,11 @@ func (t definition) subjectOf(e *Event) string {
 	if t.Per == "" {
 		return ""
 	}
-	return regionOf(e.Node) + " " + map[string]string{"key": e.Key, "ip": e.Values["ip"], "attr:t": e.Values["tag"]}[t.Per]
+	where := regionOf(e.Node)
+	if t.isGlobal() {
+		where = "all"
+	}
+	return where + " " + map[string]string{"key": e.Key, "ip": e.Values["ip"], "attr:t": e.Values["tag"]}[t.Per]
 }
 
 // editions are a history's saved edits, in order. Each has the limits that held from its version on.

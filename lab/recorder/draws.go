@@ -40,7 +40,7 @@ const (
 )
 
 // Redrawing one of these makes another limit, which counts from zero, so a revision seldom does.
-var identifying = []string{"Limit.name", "Limit.window_seconds", "Limit.calendar_month", "Limit.burst", "Limit.per"}
+var identifying = []string{"Limit.name", "Limit.window_seconds", "Limit.calendar_month", "Limit.burst", "Limit.per", "Limit.scope"}
 
 func among[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
@@ -89,7 +89,7 @@ func newAuthor(r *rand.Rand, tenant, api string) *author {
 		"Limit.shadow":         {0.35, yes},
 		"Limit.wait_ms":        {0.35, of(uint32(100), uint32(800), uint32(1000))},
 		"Limit.per":            {0.12, of("key", "ip", "attr:t")},
-		"Limit.scope":          {0.01, of("region")},
+		"Limit.scope":          {0.01, of("region", "global")},
 		"Limit.plan":           {0.01, plan},
 		"Limit.notify":         {0.05, of(uint32(80))},
 		"Limit.envoy": {0.02, of(
@@ -205,7 +205,9 @@ func (a *author) draw(m protoreflect.Message, f protoreflect.FieldDescriptor) {
 func (a *author) reconcile(message proto.Message) {
 	switch m := message.(type) {
 	case *v1.Limit:
-		if m.Per != "" {
+		if m.Per != "" && m.Per != "ip" && (m.Scope == "global" || m.Scope == "" && a.chance(0.5)) {
+			m.Scope = "global"
+		} else if m.Per != "" {
 			m.Scope, m.WaitMs, m.CalendarMonth = "region", 0, false
 		}
 		if m.CalendarMonth {

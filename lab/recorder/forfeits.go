@@ -80,7 +80,7 @@ func (c *checker) stallsNear(e *Event) string {
 func (c *checker) lossesOf(b *book, e entry, from, to int64) (losses []loss) {
 	from = max(from, b.editions[0].Sent)
 	for _, l := range c.losses {
-		reaches := b.per == "" || l.region == regionOf(e.Node) && l.cost >= costsABank
+		reaches := b.per == "" || (b.global || l.region == regionOf(e.Node)) && l.cost >= costsABank
 		if reaches && l.Sent <= to && l.Got >= from {
 			losses = append(losses, l)
 		}
@@ -241,7 +241,7 @@ func (c *checker) judgeQuota(b *book, reads []*Event) {
 func (c *checker) judgeDrains() {
 	for _, e := range c.by["account-drained"] {
 		shutOut := strings.Contains(e.Text, `"Per"`) && slices.ContainsFunc(c.losses, func(l loss) bool {
-			return l.cost == costsARegion && l.region == regionOf(e.Node) && l.Sent <= e.Got
+			return l.cost == costsARegion && (l.region == regionOf(e.Node) || strings.Contains(e.Text, `"global"`)) && l.Sent <= e.Got
 		})
 		if !shutOut {
 			c.test("B14 D25 D26 a client that retries gets its units or limit_reached within 25 s, amid faults", !e.Failed, 0, c.faultsNear(e.Expires-accountLife.Microseconds(), e.Got), e)

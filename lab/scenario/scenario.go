@@ -215,8 +215,9 @@ type Limit struct {
 	Wait   time.Duration `yaml:"wait"`  // its waitMs
 	Shadow bool          `yaml:"shadow"`
 
-	Per          string   `yaml:"per"`  // "key", "ip" or "attr:user", in each region
-	Path         string   `yaml:"path"` // a pattern
+	Per          string   `yaml:"per"`    // "key", "ip" or "attr:user"
+	Global       bool     `yaml:"global"` // over all regions together, and not in each
+	Path         string   `yaml:"path"`   // a pattern
 	Methods      []string `yaml:"methods"`
 	Cost         Number   `yaml:"cost"`
 	CostFromCall bool     `yaml:"cost_from_call"`

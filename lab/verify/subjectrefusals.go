@@ -59,7 +59,10 @@ func (s subjectRecord) explainRefusals() {
 		if c.outcome != refused || c.refusal.explained {
 			continue
 		}
-		if left, since := floor(c); left < float64(c.cost) || s.lastLoss(c) >= since {
+		// A global subject's units may be in another region, and a bucket loses some whenever its shares go back to where they were dealt.
+		if s.ledger.isGlobal && (c.refusal.reason == record.ShareEmpty || s.ledger.refillSeconds > 0) {
+			c.refusal.explained = true
+		} else if left, since := floor(c); left < float64(c.cost) || s.lastLoss(c) >= since {
 			c.refusal.explained = true
 		} else {
 			c.refusal.room = append(c.refusal.room, fmt.Sprintf("%v: it had at least %.1f units left, and the call cost %d", s, left, c.cost))

@@ -6,13 +6,14 @@ import (
 	"slices"
 )
 
-// This file holds each key, address or attribute to its limit in each region. A run may have ten million subjects that
+// This file holds each key, address or attribute to its limit, in each region or over them all. A run may have ten million subjects that
 // call once each, so a ledger keeps only a flat list of visits, and sorts it by subject at the end.
 
 // subjects is what a ledger has more if its limit is for each subject.
 type subjects struct {
-	per    string
-	visits []visit
+	per      string
+	isGlobal bool
+	visits   []visit
 
 	// The central counter: what each subject has spent of the window that began at centralFrom, or lacks of its bucket.
 	centralSpent map[subject]lack
@@ -22,7 +23,16 @@ type subjects struct {
 // A subject is one key, address or value of an attribute, in one region.
 type subject struct {
 	digest uint64
-	region int32 // the number of the region's first gate
+	region int32 // the number of the region's first gate, or everywhere
+}
+
+const everywhere = -1
+
+func (c *subjectCharge) subjectAt(g *gate) subject {
+	if c.isGlobal {
+		return subject{c.whose, everywhere}
+	}
+	return subject{c.whose, g.regionNumber}
 }
 
 type lack struct {
@@ -56,7 +66,7 @@ func (d *demand) admitSubjects(v *verifier, spend bool) bool {
 		if start := c.startOf(d.sent / 1e9); c.centralSpent == nil || c.refillSeconds == 0 && start != c.centralFrom {
 			c.centralSpent, c.centralFrom = map[subject]lack{}, start
 		}
-		who, room := subject{c.whose, v.gates[d.gate].regionNumber}, float64(c.units)
+		who, room := c.subjectAt(v.gates[d.gate]), float64(c.units)
 		spent := c.centralSpent[who]
 		if c.refillSeconds > 0 {
 			room, spent.units = float64(c.Burst), max(spent.units-c.rate()*float64(d.sent-spent.at), 0)
@@ -78,7 +88,7 @@ func (k *counter) noteVisits(v *verifier, d *demand) {
 		k.refusedSubjects = append(k.refusedSubjects, d.refusal)
 	}
 	for _, c := range d.subjects {
-		who := subject{c.whose, v.gates[d.gate].regionNumber}
+		who := c.subjectAt(v.gates[d.gate])
 		c.visits = append(c.visits, visit{c.charge, who, d.sent, max(d.sent, d.answered), d.outcome(), len(d.subjects)+len(d.charges) == 1, d.down, d.refusal})
 	}
 }
@@ -119,8 +129,11 @@ func (v *verifier) checkSubjects(t *tenant, n *namedLimit, l *ledger) (sum Admis
 }
 
 func (s subjectRecord) String() string {
-	first := s.visits[0]
-	return fmt.Sprintf("tenant %s, limit %q for each %s, subject %x in %s", s.tenant.id, s.name.name, s.ledger.per, first.subject.digest, s.gates[first.subject.region].region)
+	first, where := s.visits[0], "all regions"
+	if !s.ledger.isGlobal {
+		where = s.gates[first.subject.region].region
+	}
+	return fmt.Sprintf("tenant %s, limit %q for each %s, subject %x in %s", s.tenant.id, s.name.name, s.ledger.per, first.subject.digest, where)
 }
 
 func (s subjectRecord) checkBucket() {

@@ -14,6 +14,7 @@ func per(subject string) func(*tollgatev1.Limit) {
 	return func(l *tollgatev1.Limit) { l.Per, l.Scope = subject, "region" }
 }
 
+func global(l *tollgatev1.Limit)       { l.Scope = "global" }
 func costFromCall(l *tollgatev1.Limit) { l.CostFromCall = true }
 func burstOfTwo(l *tollgatev1.Limit)   { l.Burst = 2 }
 
@@ -31,6 +32,11 @@ var subjectTwins = map[Promise]map[string]func(h *hand, good bool){
 			h.initially(putLimit("api", 1, 60, per("key")))
 			h.call(1000, 1).charged("api", 0)
 			h.call(2000, 1).at(pick[uint32](good, west, eastsOther)).charged("api", 0)
+		},
+		"a global limit has one count over all regions": func(h *hand, good bool) {
+			h.initially(putLimit("api", pick[uint64](good, 2, 1), 60, per("key"), global))
+			h.call(1000, 1).charged("api", 0)
+			h.call(2000, 1).at(west).charged("api", 0)
 		},
 		"addresses in one /64 share a count": func(h *hand, good bool) {
 			h.initially(putLimit("api", 1, 60, per("ip")))

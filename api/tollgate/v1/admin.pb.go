@@ -6114,6 +6114,8 @@ type QuotaWindow struct {
 	// and has left in each region, and `spent`, their sum. With no subject of this kind there are neither, and `subject` is not set.
 	Per     string  `protobuf:"bytes,33,opt,name=per,proto3" json:"per,omitempty"`
 	Subject *string `protobuf:"bytes,34,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
+	// With `per`: "region", or "global". A global subject's `shares` say only where its units are, and their `spent` means nothing but as a sum.
+	Scope string `protobuf:"bytes,60,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Set for a prepaid balance: the credits that are left. `limit` is then all that it has ever been granted, and there is no window.
 	Balance *int64 `protobuf:"varint,40,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
 	// Set if the limit is the tenant's parent's: that parent. `name` then begins with "parent:".
@@ -6283,6 +6285,13 @@ func (x *QuotaWindow) GetPer() string {
 func (x *QuotaWindow) GetSubject() string {
 	if x != nil && x.Subject != nil {
 		return *x.Subject
+	}
+	return ""
+}
+
+func (x *QuotaWindow) GetScope() string {
+	if x != nil {
+		return x.Scope
 	}
 	return ""
 }
@@ -6887,7 +6896,7 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\b_subject\"C\n" +
 	"\rQuotaResponse\x122\n" +
-	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xac\x05\n" +
+	"\awindows\x18\x01 \x03(\v2\x18.tollgate.v1.QuotaWindowR\awindows\"\xc2\x05\n" +
 	"\vQuotaWindow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12%\n" +
@@ -6908,7 +6917,8 @@ const file_tollgate_v1_admin_proto_rawDesc = "" +
 	"\x04home\x18  \x01(\tR\x04home\x12#\n" +
 	"\rhome_declared\x18\x1f \x01(\bR\fhomeDeclared\x12\x10\n" +
 	"\x03per\x18! \x01(\tR\x03per\x12\x1d\n" +
-	"\asubject\x18\" \x01(\tH\x00R\asubject\x88\x01\x01\x12\x1d\n" +
+	"\asubject\x18\" \x01(\tH\x00R\asubject\x88\x01\x01\x12\x14\n" +
+	"\x05scope\x18< \x01(\tR\x05scope\x12\x1d\n" +
 	"\abalance\x18( \x01(\x03H\x01R\abalance\x88\x01\x01\x12\x16\n" +
 	"\x06parent\x18) \x01(\tR\x06parent\x12\x12\n" +
 	"\x04open\x182 \x01(\bR\x04openB\n" +

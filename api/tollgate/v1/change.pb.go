@@ -997,9 +997,10 @@ type Limit struct {
 	// How long a call that would get `share_empty` is held while units come from other regions: at most 1000. With zero, no call waits for another region.
 	WaitMs uint32 `protobuf:"varint,13,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
-	// value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs the scope "region".
+	// value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs a `scope`.
 	Per string `protobuf:"bytes,14,opt,name=per,proto3" json:"per,omitempty"`
-	// Where the limit is counted. Empty means over all regions together. With `per` it must be "region": each region counts by itself.
+	// Where the limit is counted. Without `per`, empty means over all regions together. With `per` it must be "region", for each region
+	// to count by itself, or "global", for all regions together. Addresses cannot be global.
 	Scope string `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
 	// In place of `path_prefix`: only calls whose whole normalised path fits this pattern are charged.
 	// `*` is one segment, and a last `**` is any number. A slash at the end of a call's path is ignored.

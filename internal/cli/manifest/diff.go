@@ -248,7 +248,9 @@ func DescribeLimit(l *tollgatev1.Limit) string {
 	if l.Per != "" {
 		text += ", per " + strings.ToLower(l.Per)
 	}
-	if l.Scope != "" {
+	if l.Scope == "global" {
+		text += " over all regions"
+	} else if l.Scope != "" {
 		text += " in each " + l.Scope
 	}
 	if jwt.IsPrincipal(l.Key) {

@@ -134,7 +134,7 @@ func setWindow(l *tollgatev1.Limit, window string) error {
 // PlanLimitOptions lists the options that ParsePlanLimit takes.
 const PlanLimitOptions = "burst=UNITS, cost=UNITS, cost-from-call, cost-from-answer, free-on=STATUS+STATUS, hold-seconds=SECONDS, " +
 	"meter=NAME, wait-ms=MILLISECONDS, method=METHOD, methods=METHOD+METHOD, " +
-	"path=PATTERN, path-prefix=PATH, per=SUBJECT, scope=region, notify=PERCENT+PERCENT or shadow"
+	"path=PATTERN, path-prefix=PATH, per=SUBJECT, scope=region|global, notify=PERCENT+PERCENT or shadow"
 
 // ParsePlanLimit reads one limit of a plan from a command line: NAME=UNITS/WINDOW, and then any options, with commas between.
 func ParsePlanLimit(text string) (*tollgatev1.Limit, error) {

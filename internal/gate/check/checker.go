@@ -66,7 +66,7 @@ func New(cfg config.Gate, h Host) (*Checker, error) {
 		shortName: refusal.GateName(cfg.Name), tellsKey: cfg.TellKey, cachedTokens: cfg.CachedJWTs, allowsBoundTokens: cfg.AllowBoundJWTs,
 		places: NewPlaces(gatePlaces), costlyTurns: newCostlyTurns(), tokenTurns: newCostlyTurns(),
 	}
-	k.savedTokens.folder, k.holds.lines = cfg.Data, map[uint32]*line{}
+	k.savedTokens.folder, k.holds.lines = cfg.Data, map[lineKey]*line{}
 	k.bank.Node.WatchUnits(k.NoteUnits)
 	k.tickets.region, k.tickets.ids = refusal.GateName(pki.Region(cfg.Name)), ticket.NewCounter()
 	var exporter *otlp.Exporter

@@ -71,18 +71,18 @@ func (k *Checker) beginHold(a *Answer, woken chan<- struct{}) {
 	}
 	h.begun, h.last, a.charge.Again = true, a.state, true
 	item := lacking(&a.charge)
-	if h.line != nil && (a.state == heldAtEdge || h.line.account != item.Account) {
+	if h.line != nil && (a.state == heldAtEdge || h.line.lineKey != keyOf(item)) {
 		k.holds.passOn(a)
 	}
 	if a.state == heldAtEdge {
 		h.sawEdge = true
 	} else {
-		k.holds.join(heldCall{a, item.Cost, woken}, item.Account, k.bank.Node.LookAgainIn(item, k.bank.Now()))
+		k.holds.join(heldCall{a, item.Cost, woken}, keyOf(item), k.bank.Node.LookAgainIn(item, k.bank.Now()))
 	}
 }
 
 // NoteUnits has the calls that are held for an account tried again.
-func (k *Checker) NoteUnits(account uint32) { k.holds.callFrom(account, 1) }
+func (k *Checker) NoteUnits(account uint32) { k.holds.callFrom(lineKey{account: account}, 1) }
 
 // lacking returns the first limit that has refused a charge. It returns nil only after a receipt that makes no sense.
 func lacking(ch *bank.Charge) *bank.Item {
@@ -114,14 +114,14 @@ func (k *Checker) endHold(a *Answer) {
 	a.hold, a.charge.Again = hold{}, false
 }
 
-// holds has a line for each account whose units calls are held for.
+// holds has a line for each account, or each subject of one, whose units calls are held for.
 //
 // A line wakes one call when the purse gains units, or when the bank has said to ask again. So a thousand held calls cost no more
 // than one. Each call that then gets an answer wakes the next two: when units come the whole line is tried in a few steps, and when
 // they run out the tries stop.
 type holds struct {
 	mu    sync.Mutex // guards lines and all that is in them; the purse's lock may be held when it is taken
-	lines map[uint32]*line
+	lines map[lineKey]*line
 }
 
 // longestLull bounds the time between two tries of a line, in case the call that it has woken is slow to report.
@@ -129,11 +129,18 @@ const longestLull = 250 * time.Millisecond
 
 // A line is a heap of calls, which is never empty. The cheapest is first, since no other could pass where that one fails, and then the oldest.
 type line struct {
-	account uint32
-	calls   []heldCall
-	timer   *time.Timer
-	due     time.Time // when that wakes the first call
+	lineKey
+	calls []heldCall
+	timer *time.Timer
+	due   time.Time // when that wakes the first call
 }
+
+type lineKey struct {
+	account uint32
+	subject uint64
+}
+
+func keyOf(item *bank.Item) lineKey { return lineKey{item.Account, item.Subject} }
 
 type heldCall struct {
 	*Answer
@@ -142,13 +149,13 @@ type heldCall struct {
 }
 
 // join puts a call in the line of a limit, which may have units after some time.
-func (h *holds) join(call heldCall, account uint32, lookIn time.Duration) {
+func (h *holds) join(call heldCall, key lineKey, lookIn time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	l := h.lines[account]
+	l := h.lines[key]
 	if l == nil {
-		l = &line{account: account, timer: time.AfterFunc(longestLull, func() { h.callFrom(account, 1) }), due: time.Now().Add(longestLull)}
-		h.lines[account] = l
+		l = &line{lineKey: key, timer: time.AfterFunc(longestLull, func() { h.callFrom(key, 1) }), due: time.Now().Add(longestLull)}
+		h.lines[key] = l
 	}
 	if lookIn < time.Until(l.due) {
 		l.lookIn(lookIn)
@@ -179,15 +186,15 @@ func (h *holds) release(a *Answer, now time.Duration) (released bool) {
 
 // passOn is for a call that its line has woken, and that will not come back to it.
 func (h *holds) passOn(a *Answer) {
-	h.callFrom(a.hold.line.account, 2)
+	h.callFrom(a.hold.line.lineKey, 2)
 	a.hold.line = nil
 }
 
-// callFrom wakes the first calls of an account's line, if it has one.
-func (h *holds) callFrom(account uint32, calls int) {
+// callFrom wakes the first calls of a line, if there is one.
+func (h *holds) callFrom(key lineKey, calls int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	l := h.lines[account]
+	l := h.lines[key]
 	if l == nil {
 		return
 	}
@@ -206,7 +213,7 @@ func (h *holds) remove(l *line, index int) heldCall {
 	call := heap.Remove(l, index).(heldCall)
 	if call.hold.index = -1; l.Len() == 0 {
 		l.timer.Stop()
-		delete(h.lines, l.account)
+		delete(h.lines, l.lineKey)
 	}
 	return call
 }

@@ -140,6 +140,7 @@ func (s *Service) askBanks(ctx context.Context, tenant string, subject *string) 
 				continue
 			}
 			w := st.QuotaWindow
+			w.Scope = part[i].Scope
 			if w.Name, w.Per = policy.NameFor(tenant, part[i].Limit), part[i].Per; part[i].Tenant != tenant {
 				w.Parent = part[i].Tenant
 			}

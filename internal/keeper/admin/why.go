@@ -271,7 +271,11 @@ func (q *inquiry) explainLimits() {
 	}
 	if isWhole := func(l *v1.RefusingLimit) bool { return l.Limit.Per == "" }; len(q.Limits) > 0 && !slices.ContainsFunc(q.Limits, isWhole) {
 		q.Summary = fmt.Sprintf("This caller of tenant %q had nothing left of %s. `tollgate quota %s --subject` shows what one has left now.", q.tenant, which, q.tenant)
-		if q.id.Reason == batch.ShareEmpty {
+		isGlobal := func(l *v1.RefusingLimit) bool { return policy.IsGlobal(l.Limit) }
+		if q.id.Reason == batch.ShareEmpty && slices.ContainsFunc(q.Limits, isGlobal) {
+			q.Summary = fmt.Sprintf("This caller of tenant %q had spent this region's share of %s. Other regions may still have had some, "+
+				"unless a fault had taken it: `tollgate quota %s --subject` shows where its units are now.", q.tenant, which, q.tenant)
+		} else if q.id.Reason == batch.ShareEmpty {
 			q.Summary = fmt.Sprintf("Nobody knew what this caller of tenant %q had left of %s. A gate's crash or a restore had lost the counts, "+
 				"or the limit had just been enforced and a gate still owed it some, or else it had no memory for another subject.", q.tenant, which)
 		}
@@ -288,7 +292,9 @@ func (q *inquiry) explainLimits() {
 
 // describeCounting says what is unusual in how a limit counts, if anything.
 func describeCounting(l *v1.Limit) (sentences string) {
-	if l.Per != "" {
+	if policy.IsGlobal(l) {
+		sentences += fmt.Sprintf(" The limit %q is counted per %s, over all regions together.", l.Name, l.Per)
+	} else if l.Per != "" {
 		sentences += fmt.Sprintf(" The limit %q is counted per %s, in each region.", l.Name, l.Per)
 	}
 	if policy.TakesCallsCost(l) {

@@ -22,12 +22,15 @@ func accountSuffix(l *tollgatev1.Limit) []byte {
 }
 
 // windowKind tells apart the limits of one name that count in different accounts.
-func windowKind(l *tollgatev1.Limit) uint64 {
-	const bucket = 1 << 32
-	if l.GetBurst() > 0 {
-		return bucket | uint64(l.WindowSeconds)
+func windowKind(l *tollgatev1.Limit) (kind uint64) {
+	const bucket, global = 1 << 32, 1 << 33
+	if policy.IsGlobal(l) {
+		kind = global
 	}
-	return uint64(book.SpecOf(l).Period)
+	if l.GetBurst() > 0 {
+		return kind | bucket | uint64(l.WindowSeconds)
+	}
+	return kind | uint64(book.SpecOf(l).Period)
 }
 
 // shareAccount reports whether two limits would share an account, if one tenant had them in turn.

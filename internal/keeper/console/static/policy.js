@@ -12,9 +12,11 @@ const rate = ({ limit, windowSeconds = 1, calendarMonth, burst, open }) =>
 
 const envoyKinds = { unlimited: "unlimited", exempt: "exempt", override: "a descriptor's own limit" };
 
+export const where = ({ scope }) => (scope === "global" ? "over all regions" : "in each region");
+
 export function terms(l) {
   const details = [l.envoy && `for Envoy ${(l.envoy.entries ?? []).map(({ key, value }) => (value ? `${key}=${value}` : key)).join(" › ")}`,
-    l.per && `per ${l.per}`, l.scope && `in each ${l.scope}`, l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
+    l.per && `per ${l.per}`, l.scope && where(l), l.method, ...(l.methods ?? []), l.pathPrefix, l.path,
     l.key && (l.key.includes("/") ? l.key : `key ${l.key.slice(0, 8)}…`), l.cost > 1 && `${number(l.cost)} a call`, l.costFromCall && "by each call's cost",
     l.costFromAnswer && "settled by the answer's cost", l.freeOn?.length && `free on ${l.freeOn.join(" or ")}`, l.holdSeconds && `held for up to ${l.holdSeconds} s`,
     l.waitMs && `waits up to ${l.waitMs} ms`, l.notify?.length && `notifies at ${l.notify.join("%, ")}%`, l.shadow && "in shadow"].filter(Boolean);

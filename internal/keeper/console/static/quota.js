@@ -2,7 +2,7 @@
 
 import { call, poll } from "./api.js";
 import { $, failure, h, number, set, show, span, svg } from "./dom.js";
-import { terms } from "./policy.js";
+import { terms, where } from "./policy.js";
 
 const PARTS = { spent: "spent", share: "in regions", reserve: "in reserve", forfeited: "forfeited", unreachable: "unreachable" };
 const USUAL = ["spent", "share", "reserve"];
@@ -29,7 +29,7 @@ async function refresh() {
   if (!windows.length) return say(h("p.hint", tenant ? `${tenant} has no limit.` : "Name a tenant that has a limit."));
 
   const chosen = windows[limitInput.selectedIndex];
-  if (chosen.per) return say(h("p.hint", `${chosen.name} is counted per ${chosen.per}, in each region. `, h("code", "tollgate quota --subject"), " shows one's count."));
+  if (chosen.per) return say(h("p.hint", `${chosen.name} is counted per ${chosen.per}, ${where(chosen)}. `, h("code", "tollgate quota --subject"), " shows one's count."));
   if (chosen.open) return say(h("p", `${number(chosen.spent)} calls are open now. Each region allows ${number(chosen.limit)} at once.`));
   if (chosen.burst) return say(h("p", `A bucket that holds ${number(chosen.inBucket)} of ${number(chosen.burst)} units. It gains `, terms(chosen), "."));
 

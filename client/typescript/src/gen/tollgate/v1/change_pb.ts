@@ -577,14 +577,15 @@ export type Limit = Message<"tollgate.v1.Limit"> & {
 
   /**
    * If set, each subject has the limit for itself: each "key" (for a JWT, its subject), each "ip" (a /64 in IPv6), or each
-   * value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs the scope "region".
+   * value of "attr:NAME". Calls that lack the attribute share one count. With `envoy` it can only be "descriptor". It needs a `scope`.
    *
    * @generated from field: string per = 14;
    */
   per: string;
 
   /**
-   * Where the limit is counted. Empty means over all regions together. With `per` it must be "region": each region counts by itself.
+   * Where the limit is counted. Without `per`, empty means over all regions together. With `per` it must be "region", for each region
+   * to count by itself, or "global", for all regions together. Addresses cannot be global.
    *
    * @generated from field: string scope = 15;
    */
