@@ -1,7 +1,7 @@
 about: The calls of settled.yaml, with no tickets.
 duration: 24s
 warm_up: 6s
-cluster: {gates: 2}
+cluster: {gates: 2, large: 1}
 clients: {protocol: stream, stay: true}
 
 traffic: [{rate: 100}]

@@ -1,7 +1,7 @@
 about: Each of two gates decides 200,000 calls a second, and each is settled below its estimate. settled-plain.yaml is the measure of what that costs.
 duration: 24s
 warm_up: 6s
-cluster: {gates: 2}
+cluster: {gates: 2, large: 1}
 clients: {protocol: stream, stay: true}
 
 traffic: [{rate: 100}]
