@@ -321,6 +321,7 @@ func (b *bank) settle() {
 	}
 	for _, g := range b.guests {
 		b.hold(g)
+		b.isHurried = b.isHurried || len(b.waiting) > 0 && g.held.len() > 0 && g.held.all()[g.held.len()-1].flush > b.flushed // a recall may be among those
 	}
 	b.flush()
 	for _, g := range b.guests {

@@ -287,7 +287,6 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		}
 	}
 	if isAwaited && outcome == Paid {
-		b.isHurried = true // the notice may be behind something that waits for the backups
 		return false
 	}
 	waits := false
