@@ -131,6 +131,8 @@ func (j *judge) answer(c *call, hopped bool) {
 			a.allows = append(a.allows, allow{j.wallAt(c.sent), j.wall(), float64(item.Cost)})
 		case c.Outcome == bank.Paid && !item.Shadow:
 			j.pay(c, a, &item)
+		case c.Outcome == bank.Paid && !item.Refused && a.global:
+			a.of(subject{id: item.Subject}).tally(item.Window).edge += item.Cost
 		case c.Outcome == bank.Paid && !item.Refused && !a.bucket: // a shadow, which may yet be enforced
 			j.mayHavePaid(c, a, item.Cost, book.Window{})
 		}
