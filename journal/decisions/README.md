@@ -99,6 +99,7 @@ Each page opens with its decision and whether that still stands.
 | [banks](banks.md) | One bank in each region, and gates that hold only floats, and how that compares with the design that it replaced |
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
 | [banks-in-trouble](banks-in-trouble.md) | Hops that are given up, late seals, dead keepers and hand-overs |
+| [global-subjects](global-subjects.md) | A subject's limit over all regions: shares by formula, which follow its calls |
 | [bank-simulation](bank-simulation.md) | The adversary that plays the real banks, and the bugs that it found |
 | [bank-tuning](bank-tuning.md) | Regions trade by what a unit is worth, and how near 99.99% any escrow can come |
 | [banks-under-load](banks-under-load.md) | Why banks collapsed at the full rate, and what each remedy gained |
