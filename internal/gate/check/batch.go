@@ -2,9 +2,11 @@ package check
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // MaxBatch is the most calls that a Batch holds.
@@ -24,9 +26,16 @@ type Batch struct {
 
 // A Check is a call and its answer.
 type Check struct {
+	Done   bool // as Checker.Check returns it: if not, the caller must go on to Wait
 	Call   Call
 	Answer Answer
-	Done   bool // as Checker.Check returns it: if not, the caller must go on to Wait
+}
+
+// Fetch starts to bring what most calls touch of a check into the cache. A front that has slept should do so before it fills a batch.
+// It usually wakes on another core, and would otherwise wait for those thirty lines one after the other.
+func (c *Check) Fetch() {
+	const cacheLine, usual = 64, unsafe.Offsetof(c.Answer) + unsafe.Offsetof(c.Answer.Verdict) + policy.UsualBytes
+	prefetch.ToWrite(prefetch.At(c), usual/cacheLine+1)
 }
 
 // CheckAll is Check for each call of a batch. It returns when they were decided.

@@ -37,22 +37,19 @@ func (c *Call) maxWait() time.Duration {
 
 // An Answer is the gate's decision. It is also the working space of a check, so reuse one.
 type Answer struct {
-	policy.Verdict
 	At         clock.Instant  // when it was decided
 	RetryAfter uint32         // seconds; at least 1 for a limit or a retry
 	Windows    []batch.Window // for an allow, those charged; for a limit, those that refused
 	Ticket     []byte         // for an allow that can be settled: it is base64url, and must never reach the caller.
 
 	checker     *Checker
-	idKey       *refusal.Key  // that of the view which decided
-	ticketKey   *ticket.Key   // likewise
-	id          []byte        // the decision's id, once it has been asked for
-	tellsKey    bool          // an allow is to name the key and its scopes
-	began       clock.Instant // of the check, if it is to have a span
+	idKey       *refusal.Key // that of the view which decided
+	ticketKey   *ticket.Key  // likewise
+	id          []byte       // the decision's id, once it has been asked for
+	tellsKey    bool         // an allow is to name the key and its scopes
 	tally       *tally
 	meter       *usage.Meter  // of the policy that gave the verdict
 	arrived     time.Duration // when the call reached the gate
-	place       Place         // held from Check to the end of Wait
 	leasedUntil time.Duration // the end of the lease under which it was decided
 	state       state
 	charge      bank.Charge
@@ -61,8 +58,13 @@ type Answer struct {
 	windows [policy.UsualLimits]batch.Window
 	items   [policy.UsualLimits]bank.Item
 
-	traceparent []byte // behind that of a call that waits
-	sourcePlace Place  // held beside its place by a call with an unverified JWT
+	policy.Verdict
+
+	// Few calls touch the rest, or the end of the verdict. See Check.Fetch.
+	began       clock.Instant // of the check, if it is to have a span
+	place       Place         // held from Check to the end of Wait
+	traceparent []byte        // behind that of a call that waits
+	sourcePlace Place         // held beside its place by a call with an unverified JWT
 	hold        hold
 	ticket      *ticket.Ticket // room to work in; nil until one of its calls has had a ticket
 	hopped      chan struct{}  // has room for one value; nil until one of its calls has hopped by itself
