@@ -222,18 +222,35 @@ func (n *Node) Fetch(accounts []uint32) {
 }
 
 // Charge pays for a call or refuses it, unless the outcome is Hops. It never waits for another process, and needs only now.Wall.
-func (n *Node) Charge(ch *Charge, now Instant) {
+func (n *Node) Charge(ch *Charge, now Instant) { n.ChargeAll([]*Charge{ch}, now) }
+
+// ChargeAll is Charge for each of some calls, with each lock taken once.
+func (n *Node) ChargeAll(charges []*Charge, now Instant) {
+	anyHops := false
 	n.purse.mu.Lock()
-	n.purse.charge(ch, now.Wall)
-	n.purse.mu.Unlock()
-	if ch.Outcome == Hops && n.isBank.Load() && !n.mu.isWanted.Load() {
-		ch.ends = 0
-		n.try(now, func(now Instant) {
-			if n.bank != nil && n.teller.session == welcomed {
-				n.withPurse(func() { n.teller.send(ch, now, true) })
-			}
-		})
+	for _, ch := range charges {
+		n.purse.charge(ch, now.Wall)
+		anyHops = anyHops || ch.Outcome == Hops
 	}
+	n.purse.mu.Unlock()
+	if anyHops && n.isBank.Load() && !n.mu.isWanted.Load() {
+		n.try(now, func(now Instant) { n.hopAtOnce(charges, now) })
+	}
+}
+
+// hopAtOnce has the node's own bank pay for those of some charges that its purse could not.
+func (n *Node) hopAtOnce(charges []*Charge, now Instant) {
+	if n.bank == nil || n.teller.session != welcomed {
+		return
+	}
+	n.withPurse(func() {
+		for _, ch := range charges {
+			if ch.Outcome == Hops {
+				ch.ends = 0
+				n.teller.send(ch, now, true)
+			}
+		}
+	})
 }
 
 // Hop asks the bank to pay for some charges, in one message. Each one's Done is called once, within HopTimeout, and perhaps before Hop returns.

@@ -4,9 +4,11 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/sys/prefetch"
+	"github.com/tollgate/tollgate/internal/wire/banklink"
 )
 
 // MaxBatch is the most calls that a Batch holds.
@@ -45,26 +47,45 @@ func (k *Checker) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 		c.Answer.begin(&c.Call, now)
 		calls[i], verdicts[i] = &c.Call.Call, &c.Answer.Verdict
 	}
-	arrived, done := now.Mono-b.Queued, 0
+	arrived := now.Mono - b.Queued
 	view := k.view.Load() // in the order of decide
 	view.Policy.DecideAll(calls, now.Wall, verdicts, &b.space)
 	now = k.clock.Now()
 	k.fetch(b, view, now)
 	for _, c := range b.Checks {
-		if tally := k.tallies.of(&b.Checks[0].Answer); c.Answer.tally != tally {
-			c.Answer.tally = tally
-		}
-		k.checkLease(view, (*policy.Policy).Decide, &c.Call, now, &c.Answer)
 		c.Answer.arrived = arrived
-		c.Done = k.firstPass(&c.Call, &c.Answer)
-		if c.Done {
-			done++
+		k.checkLease(view, (*policy.Policy).Decide, &c.Call, now, &c.Answer)
+	}
+	k.chargeAll(b, now)
+	var answered [policy.Reasons]uint8
+	for _, c := range b.Checks {
+		if c.Done = k.endFirstPass(&c.Call, &c.Answer); c.Done {
+			answered[c.Answer.Reason]++
 		}
 	}
-	if done > 0 {
-		b.Checks[0].Answer.tally.observe(k.clock.Now().Mono-arrived, done)
+	if len(b.Checks) > 0 {
+		k.tallies.of(&b.Checks[0].Answer).countAll(&answered, k.clock.Now().Mono-arrived)
 	}
 	return now
+}
+
+// chargeAll is charge for each call of a batch. Those whose lease was checked at one instant go to the purse together.
+func (k *Checker) chargeAll(b *Batch, at clock.Instant) {
+	payers, charges := make([]*Answer, 0, MaxBatch), make([]*bank.Charge, 0, MaxBatch)
+	for _, c := range b.Checks {
+		if a := &c.Answer; a.owes() && a.At == at {
+			a.itemize()
+			payers, charges = append(payers, a), append(charges, &a.charge)
+		} else {
+			k.charge(a)
+		}
+	}
+	if len(charges) > 0 {
+		k.bank.Node.ChargeAll(charges, banklink.Wall(at))
+	}
+	for _, a := range payers {
+		k.takeOutcome(a)
+	}
 }
 
 // fetch starts to fetch what charging and counting a batch will touch.
@@ -75,7 +96,8 @@ func (k *Checker) fetch(b *Batch, view *View, now clock.Instant) {
 			accounts = append(accounts, v.Limits[i].Account)
 		}
 	}
-	b.accounts = accounts
-	k.bank.Node.Fetch(accounts)
+	if b.accounts = accounts; len(accounts) > 0 {
+		k.bank.Node.Fetch(accounts)
+	}
 	view.Meter.Prefetch(verdicts, now.Wall)
 }

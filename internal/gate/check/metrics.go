@@ -42,6 +42,18 @@ func (t *tallies) of(a *Answer) *tally {
 	return a.tally
 }
 
+// countAll counts the answers of a batch, by their reasons.
+func (t *tally) countAll(answered *[policy.Reasons]uint8, took time.Duration) {
+	all := 0
+	for reason, n := range answered {
+		if n > 0 {
+			t.byReason[reason].Add(uint64(n))
+			all += int(n)
+		}
+	}
+	t.observe(took, all)
+}
+
 // observe counts the latency of so many calls.
 func (t *tally) observe(took time.Duration, calls int) {
 	t.latency[usage.LatencyBucket(took)].Add(uint64(calls))

@@ -13,12 +13,13 @@ import (
 
 // charge is the last test, and sets the call's state.
 func (k *Checker) charge(a *Answer) {
-	if a.state = ready; a.Reason != policy.Allowed || len(a.Limits) == 0 {
-		return
+	if a.state = ready; a.owes() {
+		a.itemize()
+		k.pay(a)
 	}
-	a.itemize()
-	k.pay(a)
 }
+
+func (a *Answer) owes() bool { return a.Reason == policy.Allowed && len(a.Limits) > 0 }
 
 // itemize makes a call's charge from its limits.
 func (a *Answer) itemize() {
@@ -36,7 +37,13 @@ func (a *Answer) itemize() {
 
 // pay gives a call's charge to the purse. It goes by the instant at which the lease was checked.
 func (k *Checker) pay(a *Answer) {
-	if k.bank.Node.Charge(&a.charge, banklink.Wall(a.At)); a.charge.Outcome == bank.Hops {
+	k.bank.Node.Charge(&a.charge, banklink.Wall(a.At))
+	k.takeOutcome(a)
+}
+
+// takeOutcome goes on with a call whose charge the purse has had.
+func (k *Checker) takeOutcome(a *Answer) {
+	if a.charge.Outcome == bank.Hops {
 		a.state = lacksReceipt
 	} else {
 		k.answerOrHold(a)

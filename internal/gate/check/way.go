@@ -36,16 +36,17 @@ func (k *Checker) Check(c *Call, now clock.Instant, a *Answer) (done bool) {
 	a.begin(c, now)
 	a.arrived = now.Mono
 	k.decide((*policy.Policy).Decide, c, now, a)
-	done = k.firstPass(c, a)
-	if done {
+	k.charge(a)
+	if done = k.endFirstPass(c, a); done {
+		k.tallies.count(a)
 		k.tallies.of(a).observe(k.clock.Now().Mono-a.arrived, 1)
 	}
 	return done
 }
 
-// firstPass charges a call that has just been decided, and finishes it unless it must wait.
-func (k *Checker) firstPass(c *Call, a *Answer) (done bool) {
-	switch k.charge(a); {
+// endFirstPass finishes a call that has just been decided and charged, unless it must wait.
+func (k *Checker) endFirstPass(c *Call, a *Answer) (done bool) {
+	switch {
 	case a.ahead() && k.mayWaitForVersion(c, a):
 		a.state = lacksVersion
 	case a.costly() && k.mayStepAside(c, a):
@@ -137,10 +138,11 @@ func (k *Checker) finishWait(c *Call, a *Answer) {
 	k.endHold(a)
 	k.leavePlace(a)
 	k.finish(c, a)
+	k.tallies.count(a)
 	k.tallies.of(a).observe(k.clock.Now().Mono-a.arrived, 1)
 }
 
-// finish accounts for a final answer.
+// finish accounts for a final answer. The caller must then add it to a tally, which tells the reporter that there is usage to drain.
 func (k *Checker) finish(c *Call, a *Answer) {
 	if c.Preflight && a.Reason == policy.KeyUnknown { // so it is well formed, and the gate holds a lease
 		a.Reason = policy.Allowed
@@ -149,10 +151,9 @@ func (k *Checker) finish(c *Call, a *Answer) {
 	if len(a.Holds) > 0 {
 		k.finishHolds(a)
 	}
-	a.meter.Count(&a.Verdict, a.At.Wall) // before the tally, which tells the reporter that there is something to drain
-	k.tallies.count(a)
+	a.meter.Count(&a.Verdict, a.At.Wall)
 	if a.HasShadows() && a.CountShadows(a.At.Wall) {
-		a.tally.shadowed.Add(1)
+		k.tallies.of(a).shadowed.Add(1)
 	}
 	if c.Claims.Any() {
 		k.warnOfClaims(a)
