@@ -154,7 +154,7 @@ func holdsItsTenants(view *view) bool {
 	holds := func(s string) bool { return s == "" || view.current.Holds(s) || view.previous.Holds(s) }
 	for number := 1; number < len(view.tenants); number++ {
 		t := view.tenant(uint32(number))
-		if !holds(t.bytes()) || !holds(string(t.limits())) {
+		if !holds(t.text(0, t.size())) || !holds(string(t.limits())) {
 			return false
 		}
 		for _, segment := range t.olderRules() {

@@ -21,7 +21,7 @@ func slotLimit(slot, account uint32, name string) limits {
 	binary.LittleEndian.PutUint32(b, account)
 	binary.LittleEndian.PutUint16(b[6:], uint16(len(name)))
 	b[8] = 4
-	return limits(binary.LittleEndian.AppendUint32(append(b, name...), slot))
+	return sized(binary.LittleEndian.AppendUint32(append(b, name...), slot))
 }
 
 func (l limits) isOfSlot() bool { return l.head().methods() == 0 }

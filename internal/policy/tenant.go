@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -21,10 +22,11 @@ import (
 // point into one, and a record may point only at what its view holds: the arenas, and the ids.
 type tenant struct {
 	id         string
-	limitBytes uint32
 	blockBytes uint32
 	plan       uint32 // its place in view.plans
-	segments   uint8  // a set has a few dozen at most
+	limitBytes uint16 // or limitsLieApart
+	blockAt    uint16
+	segments   uint8 // a set has a few dozen at most
 	hasParent  bool
 	tenantFlags
 }
@@ -46,6 +48,7 @@ const (
 	segmentSize = int(unsafe.Sizeof(rules.Segment{}))
 	// A record has room for this much of limits. In place of more, it has their address and length.
 	mostLimitsWithin = 1 << 10
+	limitsLieApart   = math.MaxUint16
 	limitsApartSize  = int(unsafe.Sizeof(limits("")))
 )
 
@@ -64,7 +67,12 @@ func (f *tenantFields) apart() (parts []*string) {
 
 // pack writes a record. The parts that lie apart must be in an arena already.
 func (f *tenantFields) pack(to *offheap.Arena) *tenant {
-	head := tenant{f.id, uint32(len(f.limits)), uint32(len(f.rules.Newest)), f.plan, uint8(len(f.rules.Older)), f.parent != 0, f.tenantFlags}
+	head := tenant{id: f.id, blockBytes: uint32(len(f.rules.Newest)), plan: f.plan, segments: uint8(len(f.rules.Older)), hasParent: f.parent != 0, tenantFlags: f.tenantFlags}
+	if len(f.limits) > mostLimitsWithin {
+		head.limitBytes, head.blockAt = limitsLieApart, uint16(head.limitsAt()+limitsApartSize)
+	} else {
+		head.limitBytes, head.blockAt = uint16(len(f.limits)), uint16(head.limitsAt()+len(f.limits))
+	}
 	b := to.Alloc(head.size())
 	t := (*tenant)(unsafe.Pointer(&b[0]))
 	*t = head
@@ -74,7 +82,7 @@ func (f *tenantFields) pack(to *offheap.Arena) *tenant {
 	} else {
 		copy(b[t.limitsAt():], f.limits)
 	}
-	if copy(b[t.blockAt():], f.rules.Newest); t.hasParent {
+	if copy(b[t.blockAt:], f.rules.Newest); t.hasParent {
 		*t.parent() = f.parent
 	}
 	return t
@@ -89,42 +97,37 @@ func (t *tenant) unpack() tenantFields {
 }
 
 func (t *tenant) limitsAt() int { return tenantSize + int(t.segments)*segmentSize }
-func (t *tenant) blockEnd() int { return t.blockAt() + int(t.blockBytes) }
-func (t *tenant) bytes() string { return unsafe.String((*byte)(unsafe.Pointer(t)), t.size()) }
+func (t *tenant) blockEnd() int { return int(t.blockAt) + int(t.blockBytes) }
+
+func (t *tenant) text(at, size int) string {
+	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(t), at)), size)
+}
 
 func (t *tenant) size() int {
 	if t.hasParent {
 		return t.parentAt() + 4
 	}
-	return t.blockEnd()
+	return t.blockEnd() + 1 // so that an empty part points into the record, and not at what the collector might take for an object
 }
 
 func (t *tenant) parentAt() int   { return (t.blockEnd() + 3) &^ 3 }
 func (t *tenant) parent() *uint32 { return (*uint32)(unsafe.Add(unsafe.Pointer(t), t.parentAt())) }
 
-func (t *tenant) hasLimitsApart() bool { return t.limitBytes > mostLimitsWithin }
+func (t *tenant) hasLimitsApart() bool { return t.limitBytes == limitsLieApart }
 func (t *tenant) limitsApart() *limits { return (*limits)(unsafe.Add(unsafe.Pointer(t), t.limitsAt())) }
-
-func (t *tenant) blockAt() int {
-	if t.hasLimitsApart() {
-		return t.limitsAt() + limitsApartSize
-	}
-	return t.limitsAt() + int(t.limitBytes)
-}
 
 func (t *tenant) limits() limits {
 	if t.hasLimitsApart() {
 		return *t.limitsApart()
 	}
-	return limits(t.bytes()[t.limitsAt():t.blockAt()])
+	return limits(t.text(t.limitsAt(), int(t.limitBytes)))
 }
 
-func (t *tenant) newestRules() rules.Block { return rules.Block(t.bytes()[t.blockAt():t.blockEnd()]) }
+func (t *tenant) newestRules() rules.Block {
+	return rules.Block(t.text(int(t.blockAt), int(t.blockBytes)))
+}
 
 func (t *tenant) olderRules() []rules.Segment {
-	if t.segments == 0 {
-		return nil
-	}
 	return unsafe.Slice((*rules.Segment)(unsafe.Add(unsafe.Pointer(t), tenantSize)), t.segments)
 }
 
@@ -145,6 +148,5 @@ func (t *tenant) footprint() int {
 
 // readRules fills in a set. To return one would copy what has just been written, which stalls the core.
 func (t *tenant) readRules(to *rules.Set) {
-	to.Newest = rules.Block(unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(t), t.blockAt()*int(min(t.blockBytes, 1)))), t.blockBytes))
-	to.Older = unsafe.Slice((*rules.Segment)(unsafe.Add(unsafe.Pointer(t), tenantSize*int(min(t.segments, 1)))), t.segments)
+	to.Newest, to.Older = t.newestRules(), t.olderRules()
 }

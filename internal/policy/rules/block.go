@@ -127,13 +127,26 @@ func (b Block) text(at, size uint32) string {
 	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(unsafe.StringData(string(b))), at*min(size, 1))), size)
 }
 
-// entriesOf returns where the entries begin and end, of the bucket by guard that is at an offset.
-func (b Block) entriesOf(bucket uint32) (at, end uint32) {
-	return uint32(blockHeader) + b.word(bucket+4)*cellSize, uint32(blockHeader) + b.word(bucket+cellSize+4)*cellSize
+// A bucket is one of a block's index by guard, and the next, which says where its entries end.
+type bucket [2 * cellSize]byte
+
+func (b Block) buckets() uint32 { return b.word(uint32(entriesAt))/entriesPerBucket + 1 }
+
+// bucket returns a guard's, given the block's buckets.
+func (b Block) bucket(g guard, of uint32) *bucket {
+	return (*bucket)(unsafe.Add(unsafe.Pointer(unsafe.StringData(string(b))), blockHeader+g.bucket(of)*cellSize))
+}
+
+func (b *bucket) filter() uint32 { return binary.LittleEndian.Uint32(b[:]) }
+
+// entries returns where in the block they begin and end.
+func (b *bucket) entries() (at, end uint32) {
+	le := binary.LittleEndian
+	return uint32(blockHeader) + le.Uint32(b[4:])*cellSize, uint32(blockHeader) + le.Uint32(b[cellSize+4:])*cellSize
 }
 
 func (b Block) byGuard() index {
-	return index{string(b[blockHeader:]), bucketsFor(b.number(entriesAt))}
+	return index{string(b[blockHeader:]), b.buckets()}
 }
 
 func (b Block) byID() index { return index{string(b[b.number(endAt):]), bucketsFor(b.number(rulesAt))} }
@@ -170,9 +183,11 @@ const leastRecord = recordHeader + headerSize
 // deletions have a bit for each record of a block, by its offset. They are empty if none is set.
 type deletions string
 
+// noDeletions are those of a set's newest block.
+var noDeletions deletions
+
 func (d deletions) has(offset uint32) bool {
-	bit := offset / leastRecord
-	return d != "" && d[bit/8]>>(bit%8)&1 != 0
+	return d != "" && d[offset/leastRecord/8]>>(offset/leastRecord%8)&1 != 0
 }
 
 func (d deletions) prefetch(offset uint32) {

@@ -9,28 +9,56 @@ import (
 
 // look notes a guard of the call, for the block that Add has come to.
 func (w *Sweep) look(g guard) {
-	w.probes = append(w.probes, probe{guard: g, block: uint32(len(w.blocks))})
+	n := len(w.blocks) - 1
+	b := w.blocks[n].block
+	w.probes = append(w.probes, probe{g, b.bucket(g, b.buckets()), uint32(n)})
 }
 
-// deriveGuards looks for a call's guards of some shapes, apart from its windows. It returns the steps that hashing took.
-func (w *Sweep) deriveGuards(used *shapes, f *Facts) (steps int) {
-	for sizes := used.sizes(byFolder) & f.folders; sizes != 0; sizes &= sizes - 1 {
-		w.look(headGuard(byFolder, f.guardedPath(), lowest(sizes)))
+// probe notes the call's guards that a block may hold, for a search. Most blocks have only short folders and ranges.
+func (w *Sweep) probe(b Block, deleted *deletions, s *Search) {
+	const shortFolders = 2<<shortHead - 1
+	f, used, buckets, had, n := s.facts, b.shapes(), b.buckets(), len(w.probes), uint32(len(w.blocks))
+	w.blocks = append(w.blocks, sweptBlock{b, deleted, s})
+	path, folders, probes := Block(f.guardedPath()), used.sizes(byFolder)&f.folders, w.probes
+	if len(path) >= wordSize {
+		for sizes := folders & shortFolders; sizes != 0; sizes &= sizes - 1 {
+			x, y := headWords(path, lowest(sizes))
+			g := shaped(byFolder, lowest(sizes), x, y)
+			probes = append(probes, probe{g, b.bucket(g, buckets), n})
+		}
+		folders &^= shortFolders
 	}
 	for sizes := used.sizes(byRange) & f.ranges; sizes != 0; sizes &= sizes - 1 {
-		w.look(f.address.guard(lowest(sizes)))
+		g := f.address.guard(lowest(sizes))
+		probes = append(probes, probe{g, b.bucket(g, buckets), n})
 	}
-	if used.sizes(byPrefix)|used.sizes(bySuffix)|f.translated.high != 0 {
-		w.deriveRarerSizes(used, f)
+	if w.probes = probes; folders|used.sizes(byPrefix)|used.sizes(bySuffix)|f.translated.high != 0 {
+		w.deriveRarerSizes(used, folders, f)
 	}
-	for kinds := uint64(used.kinds() &^ (1 << byWindow)); kinds != 0; kinds &= kinds - 1 {
-		steps += w.deriveKind(kind(lowest(kinds)), f)
+	if used.kinds() != 0 {
+		w.deriveKinds(b, s)
 	}
-	return steps
+	s.budget -= probeSteps * (len(w.probes) - had)
+}
+
+// deriveKinds is for the shapes that have no size.
+func (w *Sweep) deriveKinds(b Block, s *Search) {
+	used, f := b.shapes().kinds(), s.facts
+	for kinds := uint64(used &^ (1 << byWindow)); kinds != 0; kinds &= kinds - 1 {
+		s.budget -= w.deriveKind(kind(lowest(kinds)), f)
+	}
+	if used&(1<<byWindow) != 0 {
+		if s.budget -= w.deriveWindows(b.windows(), f, s.budget); f.hasEveryTagWindow() {
+			w.whole = append(w.whole, uint32(len(w.blocks)-1))
+		}
+	}
 }
 
 // deriveRarerSizes is for the shapes that most blocks lack, or most calls.
-func (w *Sweep) deriveRarerSizes(used *shapes, f *Facts) {
+func (w *Sweep) deriveRarerSizes(used *shapes, folders uint64, f *Facts) {
+	for ; folders != 0; folders &= folders - 1 {
+		w.look(headGuard(byFolder, f.guardedPath(), lowest(folders)))
+	}
 	fits := func(path string) uint64 { return 2<<min(uint(len(path)), maxAffix) - 1 }
 	for sizes := used.sizes(byPrefix) & fits(f.guardedPath()); sizes != 0; sizes &= sizes - 1 {
 		w.look(headGuard(byPrefix, f.guardedPath(), lowest(sizes)))

@@ -85,7 +85,7 @@ func (b Block) shapes() *shapes {
 
 // Rules may be written to collide, so hashes are seeded. A call takes a dozen of
 // them, of a few bytes each, and hash/maphash was a tenth of a decision.
-var seed = [2]uint64{rand.Uint64(), rand.Uint64()}
+var seed = [3]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}
 
 func mix(a, b uint64) uint64 {
 	high, low := bits.Mul64(a^seed[0], b^seed[1])
@@ -117,28 +117,48 @@ func hashWith(s string, set uint64) uint64 {
 	return 0
 }
 
-// headGuard is for the first n bytes of a path, which must have them, in any case. It takes no branch on the usual lengths, which no core could guess.
-func headGuard(k kind, path string, n int) guard {
-	const word = 8
-	if len(path) < word {
-		var padded [word]byte
-		copy(padded[:], path)
-		path = unsafe.String(&padded[0], word)
+// A short head is covered by three words: its first, its last and one halfway between.
+const (
+	wordSize  = 8
+	shortHead = 3 * wordSize
+)
+
+// heads has, for each length of a head, where its last word is, and how many bits of a word lie beyond it.
+// With these a hash takes no branch on a length, which no core could guess.
+var heads = func() (all [maxAffix + 1]struct{ last, beyond uint8 }) {
+	for n := range all {
+		all[n].last, all[n].beyond = uint8(max(n-wordSize, 0)), uint8(8*max(wordSize-n, 0))
 	}
-	short := (n - word) >> 63 // all ones if it is; the compiler would make a branch of max
-	head, last, beyond := Block(path), (n-word)&^short, uint((word-n)&short)*8&63
-	h := mix((head.long(0)|anyCase)<<beyond, (head.long(last/2)|anyCase)<<beyond)
-	for at := word; last > 2*word && at < last; at += word {
-		h = mix(h, head.long(at)|anyCase)
-	}
-	shape := uint64(k)<<8 | uint64(n)
-	return guard(mix(h+shape, (head.long(last)|anyCase)<<beyond)&^math.MaxUint16 | shape)
+	return all
+}()
+
+// headWords sums up the first n bytes of a path in two words, in any case. The path must have those, and a whole word.
+func headWords(path Block, n int) (a, b uint64) {
+	h := heads[n&maxAffix]
+	return (path.long(0) | anyCase + (path.long(int(h.last/2))|anyCase)*seed[2]) << (h.beyond & 63), (path.long(int(h.last)) | anyCase) << (h.beyond & 63)
 }
 
-func guardOf(k kind, size int, hash uint64) guard {
-	shape := uint64(k)<<8 | uint64(size)
-	return guard(mix(hash, shape)&^math.MaxUint16 | shape)
+// headGuard is for the first n bytes of a path, which must have them, in any case.
+func headGuard(k kind, path string, n int) guard {
+	if len(path) < wordSize {
+		var padded [wordSize]byte
+		copy(padded[:], path)
+		path = unsafe.String(&padded[0], wordSize)
+	}
+	a, b := headWords(Block(path), n)
+	for at := wordSize; n > shortHead && at < n-wordSize; at += wordSize {
+		a = mix(a, Block(path).long(at)|anyCase)
+	}
+	return shaped(k, n, a, b)
 }
+
+// shaped returns the guard that two words sum up.
+func shaped(k kind, size int, a, b uint64) guard {
+	shape := uint64(k)<<8 | uint64(size)
+	return guard(mix(a, b+shape)&^math.MaxUint16 | shape)
+}
+
+func guardOf(k kind, size int, hash uint64) guard { return shaped(k, size, hash, 0) }
 
 func newGuard(k kind, size int, s string) guard { return guardOf(k, size, hashOf(s)) }
 
@@ -192,7 +212,7 @@ var rangeMasks = func() (masks [64]address) {
 
 func (a address) guard(size int) guard {
 	mask := &rangeMasks[size&63]
-	return guardOf(byRange, size, mix(a.high&mask.high, a.low&mask.low))
+	return shaped(byRange, size, a.high&mask.high, a.low&mask.low)
 }
 
 func rangeGuard(p netip.Prefix) guard {

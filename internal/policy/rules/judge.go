@@ -16,14 +16,19 @@ type Judgement struct {
 // What it costs, in steps, to look for a guard, and to fetch a rule, which is seldom in the cache if there are many.
 const probeSteps, ruleSteps = 2, 4
 
+// MaxSearches is the most that a Sweep holds.
+const MaxSearches = 64
+
 // A Sweep is many searches, each of which judges one call by one set. Reuse one, and it allocates nothing.
 //
 // In a large set the way to a rule is three cache misses: a bucket, an entry and the rule. So the guards of all
 // searches go in one list, and each pass over it drops those that lead nowhere, and fetches what the next will read.
 type Sweep struct {
-	searches   []Search
+	searches   [MaxSearches]Search
+	begun      int
 	blocks     []sweptBlock
 	probes     []probe
+	passed     []uint32 // the probes that filters have let through
 	hits       []hit
 	candidates []candidate
 	whole      []uint32           // the blocks that are in for hearTagWindows
@@ -43,16 +48,15 @@ func (s *Search) GaveUp() bool { return s.budget < 0 }
 // A sweptBlock is a block that a search has probes in.
 type sweptBlock struct {
 	block   Block
-	deleted deletions
-	buckets uint32
-	search  uint32
+	deleted *deletions
+	search  *Search
 }
 
 // A probe is a guard of a call, to be looked for in a block.
 type probe struct {
-	guard guard
-	block uint32 // in Sweep.blocks
-	at    uint32 // where its bucket is, once Run has begun
+	guard  guard
+	bucket *bucket
+	block  uint32 // in Sweep.blocks
 }
 
 // A hit is a probe that its bucket's filter has let through.
@@ -67,38 +71,22 @@ type candidate struct{ block, offset uint32 }
 
 // Reset forgets all searches, and their sets, whose memory need not outlast them.
 func (w *Sweep) Reset() {
-	clear(w.searches)
+	clear(w.searches[:w.begun])
 	clear(w.blocks)
-	w.searches, w.blocks, w.probes, w.whole = w.searches[:0], w.blocks[:0], w.probes[:0], w.whole[:0]
+	clear(w.probes)
+	w.begun, w.blocks, w.probes, w.whole = 0, w.blocks[:0], w.probes[:0], w.whole[:0]
 }
 
 // Add begins a search, which gives up after a budget of steps, each at most some 10 ns: valid rules can add up to seconds for one call.
 func (w *Sweep) Add(set *Set, f *Facts, budget int) {
-	if set.Newest != "" {
-		budget -= w.probe(set.Newest, "", f, budget)
+	s := &w.searches[w.begun] // Reset has left it zero
+	s.facts, s.budget = f, budget
+	if w.begun++; set.Newest != "" {
+		w.probe(set.Newest, &noDeletions, s)
 	}
-	for i := 0; i < len(set.Older) && budget >= 0; i++ {
-		budget -= w.probe(set.Older[i].block, set.Older[i].deleted, f, budget)
+	for i := 0; i < len(set.Older) && s.budget >= 0; i++ {
+		w.probe(set.Older[i].block, &set.Older[i].deleted, s)
 	}
-	n := len(w.searches)
-	w.searches = slices.Grow(w.searches, 1)[:n+1] // Reset has left it zero
-	w.searches[n].facts, w.searches[n].budget = f, budget
-}
-
-// probe notes the call's guards that a block may hold, for the search that is being added.
-func (w *Sweep) probe(b Block, deleted deletions, f *Facts, budget int) (steps int) {
-	had, n := len(w.probes), len(w.blocks)
-	if steps = w.deriveGuards(b.shapes(), f); b.shapes().kinds()&(1<<byWindow) != 0 {
-		steps += w.deriveWindows(b.windows(), f, budget)
-		if f.hasEveryTagWindow() {
-			w.whole = append(w.whole, uint32(n))
-		}
-	}
-	w.blocks = slices.Grow(w.blocks, 1)[:n+1]
-	swept := &w.blocks[n]
-	swept.block, swept.deleted = b, deleted
-	swept.buckets, swept.search = bucketsFor(int(b.word(uint32(entriesAt)))), uint32(len(w.searches))
-	return steps + probeSteps*(len(w.probes)-had)
 }
 
 // Run ends the searches, and returns them in the order in which they were added. They are good until Reset.
@@ -114,23 +102,24 @@ func (w *Sweep) Run() []Search {
 func (w *Sweep) Finish() []Search {
 	for _, c := range w.candidates {
 		b := &w.blocks[c.block]
-		if s := &w.searches[b.search]; s.budget >= 0 && !b.deleted.has(c.offset) {
+		if s := b.search; s.budget >= 0 && !b.deleted.has(c.offset) {
 			s.hear(program(b.block[c.offset+recordHeader:]))
 		}
 	}
 	for _, h := range w.hits {
 		b := &w.blocks[h.block]
-		w.searches[b.search].hearRest(h, b)
+		b.search.hearRest(h, b)
 	}
 	for _, n := range w.whole {
-		w.searches[w.blocks[n].search].hearTagWindows(&w.blocks[n])
+		w.blocks[n].search.hearTagWindows(&w.blocks[n])
 	}
-	for i := range w.searches {
-		if s := &w.searches[i]; s.GaveUp() && s.Effect != Forbid {
+	searches := w.searches[:w.begun]
+	for i := range searches {
+		if s := &searches[i]; s.GaveUp() && s.Effect != Forbid {
 			s.Judgement = Judgement{Effect: Unjudged}
 		}
 	}
-	return w.searches
+	return searches
 }
 
 // hearRest runs the rules that FetchRules has left of a hit. Among a crowd it gives up as soon as the first few
@@ -151,28 +140,33 @@ func (s *Search) hearRest(h hit, b *sweptBlock) {
 
 // Narrow drops the guards that the filters rule out, and takes the rest from their buckets to their entries.
 func (w *Sweep) Narrow() {
-	probes, blocks := w.probes, w.blocks
-	wanted, hits := slices.Grow(w.wanted[:0], len(probes))[:len(probes)], slices.Grow(w.hits[:0], len(probes))[:len(probes)]
+	probes := w.probes
+	wanted, passed := slices.Grow(w.wanted[:0], len(probes))[:len(probes)], slices.Grow(w.passed[:0], len(probes))[:len(probes)]
 	for i := range probes {
-		p := &probes[i]
-		b := &blocks[p.block]
-		p.at = uint32(blockHeader + p.guard.bucket(b.buckets)*cellSize)
-		wanted[i] = prefetch.In(string(b.block), p.at)
+		wanted[i] = prefetch.At(probes[i].bucket)
 	}
 	prefetch.Each(wanted, 1)
-	kept := 0
-	for _, p := range probes { // every probe is written, and then kept or not, so that there is no branch to guess
-		hits[kept] = hit{block: p.block, check: p.guard.check(), at: p.at}
-		kept += oneIf(p.guard.check().passes(blocks[p.block].block.word(p.at)))
+	passed = passed[:sift(probes, passed)]
+	hits := slices.Grow(w.hits[:0], len(passed))[:len(passed)]
+	for i, n := range passed {
+		p, h := &probes[n], &hits[i]
+		h.block, h.check = p.block, p.guard.check()
+		h.at, h.end = p.bucket.entries()
+		wanted[i] = prefetch.In(string(w.blocks[p.block].block), h.at)
 	}
-	for i := range hits[:kept] {
-		h := &hits[i]
-		b := blocks[h.block].block
-		h.at, h.end = b.entriesOf(h.at)
-		wanted[i] = prefetch.In(string(b), h.at)
+	w.hits, w.passed, w.wanted = hits, passed, wanted
+	prefetch.Each(wanted[:len(hits)], 1)
+}
+
+// sift lists the probes that pass their filters. Every one is written, and then kept or not, so that there is no branch to guess.
+//
+//go:noinline
+func sift(probes []probe, passed []uint32) (kept int) {
+	for i := range probes {
+		passed[kept] = uint32(i)
+		kept += oneIf(probes[i].guard.check().passes(probes[i].bucket.filter()))
 	}
-	w.hits, w.wanted = hits[:kept], wanted
-	prefetch.Each(wanted[:kept], 1)
+	return kept
 }
 
 func oneIf(b bool) (n int) {
@@ -186,28 +180,27 @@ func oneIf(b bool) (n int) {
 // To read a few too many is quicker than to guess where a bucket ends, and a block always has room after its entries.
 func (w *Sweep) FetchRules() {
 	const few, linesOfRule = 4, 2
-	hits, found, left := w.hits, 0, 0
-	candidates := slices.Grow(w.candidates[:0], few*len(hits))[:few*len(hits)]
+	hits, candidates, wanted, left := w.hits, w.candidates[:0], w.wanted[:0], 0
 	for _, h := range hits {
-		b := w.blocks[h.block].block
-		for range few {
-			entry := b.long(int(h.at))
-			candidates[found] = candidate{h.block, uint32(entry >> 32)}
-			found += oneIf(check(entry) == h.check) & oneIf(h.at < h.end)
-			h.at += cellSize
+		b := &w.blocks[h.block]
+		at := int(h.at)
+		alike := h.isAt(b.block, at) | h.isAt(b.block, at+cellSize)<<1 | h.isAt(b.block, at+2*cellSize)<<2 | h.isAt(b.block, at+3*cellSize)<<3
+		for alike &= 1<<min((h.end-h.at)/cellSize, few) - 1; alike != 0; alike &= alike - 1 {
+			offset := b.block.word(h.at + uint32(lowest(alike))*cellSize + 4)
+			candidates, wanted = append(candidates, candidate{h.block, offset}), append(wanted, prefetch.In(string(b.block), offset))
+			b.deleted.prefetch(offset)
 		}
-		hits[left] = h
-		left += oneIf(h.at < h.end)
-	}
-	wanted := slices.Grow(w.wanted[:0], found)[:found]
-	for i, c := range candidates[:found] {
-		b := &w.blocks[c.block]
-		wanted[i] = prefetch.In(string(b.block), c.offset)
-		b.deleted.prefetch(c.offset)
+		if h.at += few * cellSize; h.at < h.end {
+			hits[left] = h
+			left++
+		}
 	}
 	prefetch.Each(wanted, linesOfRule)
-	w.hits, w.candidates, w.wanted = hits[:left], candidates[:found], wanted
+	w.hits, w.candidates, w.wanted = hits[:left], candidates, wanted
 }
+
+// isAt returns 1 if the entry at an offset is the hit's, and otherwise 0.
+func (h hit) isAt(b Block, at int) uint64 { return uint64(oneIf(check(b.long(at)) == h.check)) }
 
 // hear runs a rule, unless it could not change the judgement.
 func (s *Search) hear(p program) {

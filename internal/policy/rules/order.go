@@ -69,10 +69,11 @@ func (s *Set) applicable(f *Facts) (programs []program) {
 	return programs
 }
 
-var everyShape = (*shapes)((&shapeSet{
+// everyShape is an empty block that asks for all guards but windows.
+var everyShape = Block(append((&shapeSet{
 	sizes: [sizedKinds]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64, 1<<(firstIPv6+128/rangeStep+1) - 1},
-	kinds: 1<<byID - 1<<byNothing,
-}).append(nil))
+	kinds: 1<<byWindow - 1<<byNothing,
+}).append(nil), make([]byte, blockHeader-shapesSize+indexSize(0))...))
 
 // A guardSet is the guards that are true of a call. Its windows may be half a million, so they are found only if one is asked for.
 type guardSet struct {
@@ -82,7 +83,7 @@ type guardSet struct {
 
 func guardsOf(f *Facts) *guardSet {
 	var w Sweep
-	w.deriveGuards(everyShape, f)
+	w.Add(&Set{Newest: everyShape}, f, math.MaxInt)
 	return &guardSet{facts: f, others: tableOf(w.probes)}
 }
 
@@ -97,7 +98,7 @@ func (s *guardSet) has(g guard) bool {
 		for _, tag := range s.facts.Tags {
 			bytes += len(tag.Value)
 		}
-		w := Sweep{probes: make([]probe, 0, bytes*len(windowSizes))}
+		w := Sweep{blocks: []sweptBlock{{block: everyShape}}, probes: make([]probe, 0, bytes*len(windowSizes))}
 		w.deriveWindows(everyWindow, s.facts, math.MaxInt)
 		s.windows = tableOf(w.probes)
 	}

@@ -92,7 +92,7 @@ func (f *Facts) hasEveryTagWindow() bool { return f.Unreadable != nil && len(f.U
 
 // hearTagWindows runs all of a block's rules that are filed under a window of a tag.
 func (s *Search) hearTagWindows(b *sweptBlock) {
-	for r := range (&Segment{block: b.block, deleted: b.deleted}).all {
+	for r := range (&Segment{block: b.block, deleted: *b.deleted}).all {
 		if s.budget--; s.budget < 0 {
 			return
 		}
