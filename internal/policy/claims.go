@@ -100,13 +100,13 @@ func (view *view) judgeAlone(budget int, v *Verdict, w *Workspace) Reason {
 	var own rules.Set
 	v.caller.tenant.readRules(&own)
 	if budget == slowBudget {
-		return view.weigh(own.JudgeInOrder(&v.facts, budget), view.forAll.JudgeInOrder(&v.facts, budget), v)
+		return view.weigh(new(own.JudgeInOrder(&v.facts, budget)), new(view.forAll.JudgeInOrder(&v.facts, budget)), v)
 	}
 	w.sweep.Reset()
 	w.sweep.Add(&own, &v.facts, budget)
 	w.sweep.Add(&view.forAll, &v.facts, quickBudgetForAll)
 	searches := w.sweep.Run()
-	return view.weigh(searches[0].Judgement, searches[1].Judgement, v)
+	return view.weigh(&searches[0].Judgement, &searches[1].Judgement, v)
 }
 
 func chargesAlike(a, b Limit) bool {

@@ -75,13 +75,8 @@ func parseToken(token []byte, secret *[secretSize]byte, room *paddedToken) (vers
 		return 0, false
 	}
 	var raw [tokenBytes]byte
-	digits := (*[2 * tokenBytes]byte)(token[len(tokenPrefix):])
-	for i := 0; i < tokenBytes; i += 4 {
-		four, ok := fromHex(binary.LittleEndian.Uint64(digits[2*i:]))
-		if !ok {
-			return 0, false
-		}
-		binary.LittleEndian.PutUint32(raw[i:], four)
+	if !fromHex(&raw, (*[2 * tokenBytes]byte)(token[len(tokenPrefix):])) {
+		return 0, false
 	}
 	rest := raw[secretSize:]
 	if room.checksumOf(token) != binary.BigEndian.Uint32(rest[8:]) {
@@ -103,17 +98,19 @@ func (padded *paddedToken) checksumOf(token []byte) uint32 {
 	return crc32.Update(math.MaxUint32, crc32.IEEETable, padded[:])
 }
 
-// fromHex is hex.Decode for eight digits at once. They and the bytes are both in little-endian order.
-func fromHex(digits uint64) (four uint32, ok bool) {
+// fromHex is hex.Decode, for eight digits at a time.
+func fromHex(to *[tokenBytes]byte, from *[2 * tokenBytes]byte) (ok bool) {
 	const each = 0x0101010101010101
 	// For a byte that is ASCII, this sets the top bit if it is in a range.
-	within := func(word, from, to uint64) uint64 {
-		return (word + each*(0x80-from)) &^ (word + each*(0x7f-to)) & (each * 0x80)
+	within := func(word, from, to uint64) uint64 { return (word + each*(0x80-from)) &^ (word + each*(0x7f-to)) }
+	valid := uint64(each * 0x80)
+	for i := range tokenBytes / 4 {
+		digits := binary.LittleEndian.Uint64(from[8*i:])
+		valid &= (within(digits, '0', '9') | within(digits|each*('a'-'A'), 'a', 'f')) &^ digits
+		n := digits&(each*0x0f) + digits>>6&each*9 // only a letter has that bit
+		n = (n<<4 | n>>8) & 0x00ff00ff_00ff00ff
+		n = (n | n>>8) & 0x0000ffff_0000ffff
+		binary.LittleEndian.PutUint32(to[4*i:], uint32(n|n>>16))
 	}
-	letters := within(digits|each*('a'-'A'), 'a', 'f')
-	ok = (within(digits, '0', '9')|letters)&^digits == each*0x80
-	n := digits&(each*0x0f) + letters>>7*9
-	n = (n<<4 | n>>8) & 0x00ff00ff_00ff00ff
-	n = (n | n>>8) & 0x0000ffff_0000ffff
-	return uint32(n | n>>16), ok
+	return valid == each*0x80
 }

@@ -10,13 +10,14 @@ import (
 // These read eight bytes at a time, and one byte's carry could hide its neighbour's fault. So every pair is tried.
 
 func TestFromHexAgreesWithTheStandardLibrary(t *testing.T) {
-	for at := range 7 {
+	for _, at := range []int{0, 1, 2, 3, 4, 5, 6, 7, 27, 2*tokenBytes - 2} {
 		for pair := range 1 << 16 {
-			digits, want := []byte("09afAF5c"), [4]byte{}
+			var got, want [tokenBytes]byte
+			digits := bytes.Repeat([]byte("09afAF5c"), tokenBytes/4)
 			binary.LittleEndian.PutUint16(digits[at:], uint16(pair))
 			_, err := hex.Decode(want[:], digits)
-			if got, ok := fromHex(binary.LittleEndian.Uint64(digits)); ok != (err == nil) || ok && got != binary.LittleEndian.Uint32(want[:]) {
-				t.Fatalf("%q: got %08x, %v; want %x, %v", digits, got, ok, want, err)
+			if ok := fromHex(&got, (*[2 * tokenBytes]byte)(digits)); ok != (err == nil) || ok && got != want {
+				t.Fatalf("%q: got %x, %v; want %x, %v", digits, got, ok, want, err)
 			}
 		}
 	}

@@ -196,12 +196,14 @@ var Bugs = []Bug{
 		Name: "prove-each-session", Promise: verify.Local, Scenario: "calm",
 		About: "a call with a session waits for a proof of its own",
 		Edits: []Edit{
-			{"internal/gate/check/way.go", "\tswitch k.charge(a); {", `	if a.HasSession && k.takePlace(c, a) {
+			{"internal/gate/check/way.go", "\tswitch {\n\tcase a.ahead() &&", `	if a.HasSession && k.takePlace(c, a) {
 		a.state = lacksVersion
 		a.own(c)
 		return false
 	}
-	switch k.charge(a); {`},
+	switch {
+	case a.ahead() &&`},
+			{"internal/gate/check/batch.go", "if a := &c.Answer; a.owes()", "if a := &c.Answer; a.HasSession {\na.state = ready\n} else if a.owes()"},
 			{"internal/gate/check/slowwaits.go", "\tk.versions.Await(", `	for asked := k.clock.Now().Mono; k.clock.Now().Mono < k.view.Load().Until && k.view.Load().Until < asked+1900*time.Millisecond; {
 		time.Sleep(time.Millisecond)
 	}

@@ -71,19 +71,24 @@ func (k *Checker) CheckAll(b *Batch, now clock.Instant) clock.Instant {
 
 // chargeAll is charge for each call of a batch. Those whose lease was checked at one instant go to the purse together.
 func (k *Checker) chargeAll(b *Batch, at clock.Instant) {
-	payers, charges := make([]*Answer, 0, MaxBatch), make([]*bank.Charge, 0, MaxBatch)
+	var (
+		payers  [MaxBatch]*Answer
+		charges [MaxBatch]*bank.Charge
+		n       int
+	)
 	for _, c := range b.Checks {
-		if a := &c.Answer; a.owes() && a.At == at {
+		if a := &c.Answer; a.owes() && a.At.Mono == at.Mono {
+			payers[n], charges[n] = a, &a.charge
+			n++
 			a.itemize()
-			payers, charges = append(payers, a), append(charges, &a.charge)
 		} else {
 			k.charge(a)
 		}
 	}
-	if len(charges) > 0 {
-		k.bank.Node.ChargeAll(charges, banklink.Wall(at))
+	if n > 0 {
+		k.bank.Node.ChargeAll(charges[:n], banklink.Wall(at))
 	}
-	for _, a := range payers {
+	for _, a := range payers[:n] {
 		k.takeOutcome(a)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/policy"
 	"github.com/tollgate/tollgate/internal/wire/banklink"
@@ -24,14 +25,24 @@ func (a *Answer) owes() bool { return a.Reason == policy.Allowed && len(a.Limits
 // itemize makes a call's charge from its limits.
 func (a *Answer) itemize() {
 	ch := &a.charge
-	if ch.Items == nil {
-		ch.Items, a.Windows = a.items[:0], a.windows[:0]
+	if cap(ch.Items) < len(a.Limits) {
+		a.makeRoom()
 	}
-	ch.Items = slices.Grow(ch.Items[:0], len(a.Limits))[:len(a.Limits)]
-	for i := range a.Limits {
-		l, item := &a.Limits[i], &ch.Items[i]
+	ch.Items = ch.Items[:len(a.Limits)]
+	limits, items := a.Limits, ch.Items
+	for i := range limits {
+		l, item := &limits[i], &items[i]
 		item.Account, item.Shadow, item.Cost, item.Limit = l.Account, l.Shadow, max(l.Cost, 1), int64(l.Units)
 		item.PerSubject, item.Subject, item.Hold = l.PerSubject, l.Subject, l.Hold
+	}
+}
+
+// makeRoom makes room for an item and a window for each of a call's limits.
+func (a *Answer) makeRoom() {
+	if n := len(a.Limits); n <= policy.UsualLimits {
+		a.charge.Items, a.Windows = a.items[:0], a.windows[:0]
+	} else {
+		a.charge.Items, a.Windows = make([]bank.Item, 0, 2*n), make([]batch.Window, 0, 2*n)
 	}
 }
 

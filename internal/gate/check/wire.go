@@ -183,6 +183,18 @@ func (p *piece) number(at uint8, tag byte, n uint64) (next uint8) {
 	return at + 2
 }
 
+// putHex is hex.Encode, for eight digits at a time.
+func putHex(to *[2 * policy.IDSize]byte, id *policy.SessionID) {
+	const each = 0x0101010101010101
+	for i := range policy.IDSize / 4 {
+		n := uint64(binary.LittleEndian.Uint32(id[4*i:]))
+		n = (n | n<<16) & 0x0000ffff_0000ffff
+		n = (n | n<<8) & 0x00ff00ff_00ff00ff
+		n = (n>>4 | n<<8) & (each * 0x0f)
+		binary.LittleEndian.PutUint64(to[8*i:], n+each*'0'+(n+each*6)>>4&each*('a'-'9'-1))
+	}
+}
+
 // appendAllow is AppendTo for an allow that names no key. It fails if a name is long, or a limit is on open calls.
 func (a *Answer) appendAllow(msg []byte, id uint64) (_ []byte, ok bool) {
 	const mostWindows, longTicket = 100, 1 << 10 // so that the answer has under 16 KiB
@@ -198,13 +210,10 @@ func (a *Answer) appendAllow(msg []byte, id uint64) (_ []byte, ok bool) {
 	p[at], p[at+1] = 4<<3|isBytes, byte(len(a.Tenant))
 	at += 2 + uint8(copy(p[at+2:], a.Tenant))
 	if a.HasSession {
-		const digits = "0123456789abcdef"
 		p[at], p[at+1] = 5<<3|isBytes, 2*policy.IDSize
 		at += 2
-		for _, b := range &a.SessionID {
-			p[at], p[at+1] = digits[b>>4], digits[b&15]
-			at += 2
-		}
+		putHex((*[2 * policy.IDSize]byte)(p[at:]), &a.SessionID)
+		at += 2 * policy.IDSize
 	}
 	msg = msg[:len(msg)+int(at)]
 	for i := range a.Windows {

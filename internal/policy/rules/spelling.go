@@ -25,7 +25,7 @@ type Spellings struct {
 type MethodSet uint16
 
 // With returns the set with one more method.
-func (s MethodSet) With(m Method) MethodSet { return s | 1<<m }
+func (s MethodSet) With(m Method) MethodSet { return s | 1<<(m%16) }
 
 // namedMethods are those that the call itself names.
 func (f *Facts) namedMethods() MethodSet { return f.Spellings.Overrides.With(f.Method) }

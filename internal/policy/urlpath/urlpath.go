@@ -132,22 +132,16 @@ func scanFrom(text []byte, from int) (slashes, dots, others uint64) {
 
 // plain reads, in one pass, a URI whose path has nothing to decode or to refuse.
 func plain(uri []byte) (p Path, ok bool) {
-	var n int
-	var doubtful, afterSlash uint64
-	for from := 0; from == n && from < len(uri); from += scanned {
-		var slashes, dots, others uint64
-		if piece := uri[from:min(len(uri), from+scanned)]; hasWide { // scanFrom, which is too large to be inlined
-			slashes, dots, others = scanWide(piece)
-		} else {
-			slashes, dots, others = scan(piece)
-		}
-		inPath := (others - 1) &^ others
-		n, slashes = min(from+bits.TrailingZeros64(others), len(uri)), slashes&inPath
-		doubtful |= (slashes<<1 | afterSlash) & (slashes | dots)
-		if p.Depth, afterSlash = p.Depth+int32(bits.OnesCount64(slashes)), slashes>>(scanned-1); from == 0 {
-			p.Slashes = slashes
-		}
+	slashes, dots, others := scanFrom(uri, 0)
+	n, doubtful := inPath(&slashes, dots, others)
+	p.Slashes, p.Depth = slashes, int32(bits.OnesCount64(slashes))
+	for from := scanned; from == n && from < len(uri); from += scanned {
+		afterSlash := slashes >> (scanned - 1)
+		slashes, dots, others = scanFrom(uri, from)
+		more, doubts := inPath(&slashes, dots, others)
+		n, doubtful, p.Depth = n+more, doubtful|doubts|afterSlash&(slashes|dots), p.Depth+int32(bits.OnesCount64(slashes))
 	}
+	n = min(n, len(uri))
 	if uri[n-1] == '/' { // which begins no segment
 		p.Depth--
 	}
@@ -156,6 +150,13 @@ func plain(uri []byte) (p Path, ok bool) {
 	}
 	p.Text, p.IsASCII = unsafe.String(&uri[0], n), true
 	return p, true
+}
+
+// inPath returns how many bytes of a piece come before an unusual one, and a bit for each slash or dot that follows a slash among those.
+// It drops the slashes that come later.
+func inPath(slashes *uint64, dots, others uint64) (n int, doubtful uint64) {
+	*slashes &= (others - 1) &^ others
+	return bits.TrailingZeros64(others), *slashes << 1 & (*slashes | dots)
 }
 
 // careful reads any URI that begins with a slash.
