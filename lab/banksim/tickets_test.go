@@ -1,0 +1,135 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tollgate/tollgate/internal/bank"
+	"github.com/tollgate/tollgate/internal/bank/book"
+)
+
+// hold has a gate decide a call of account 1 that is held for a minute. It tries again for a second if it is told that more may come.
+func (r *run) hold(p *process, item bank.Item) *bank.Charge {
+	item.Hold = 60
+	for end := r.now + time.Second; ; r.runFor(50 * time.Millisecond) {
+		c := r.begin(p, item)
+		for c.Outcome == bank.Hops {
+			r.runFor(time.Millisecond)
+		}
+		if c.Outcome != bank.Empty || r.now > end {
+			return c
+		}
+	}
+}
+
+// settleAt settles a call, whose ticket is named by its time, and waits for the bank's answer.
+func (r *run) settleAt(p *process, c *bank.Charge, cost int64) bank.Outcomes {
+	done := false
+	s := &bank.Settling{Late: func() {}, Answered: func() { done = true }}
+	c.Holds[0].Cost = cost
+	s.Add(&bank.Settlement{ID: bank.TicketID{Run: uint64(c.At)}, Payee: c.Payee, At: c.At, Holds: c.Holds})
+	for p.do(func() { p.node.Settle(s, p.instant()) }); !done; {
+		r.runFor(time.Millisecond)
+	}
+	return s.Outcomes
+}
+
+func storyOf(gates []int, spec book.Spec) *run {
+	r := story(gates)
+	r.log.submit(func() { r.log.ledger.Create(1, spec) })
+	r.runFor(time.Second)
+	return r
+}
+
+var settlingSpecs = []book.Spec{
+	{Period: 3600, Limit: 100}, {Period: 3600, Limit: 1, Burst: 100}, {Period: 3600, Limit: 100, PerSubject: true}, {Period: 3600, Limit: 1, Burst: 100, PerSubject: true},
+}
+
+func TestFreeCallsNeverUseUpALimit(t *testing.T) {
+	for _, spec := range append(settlingSpecs, book.Spec{Period: book.Open, Limit: 1, PerSubject: true}) {
+		r := storyOf([]int{3, 2}, spec)
+		for i := range 300 {
+			c := r.hold(r.seated[0][i%3], bank.Item{Cost: min(10, max(spec.Limit, spec.Burst)), Limit: spec.Limit, PerSubject: spec.PerSubject})
+			if c.Outcome != bank.Paid {
+				t.Fatalf("%+v: call %d got the outcome %d", spec, i+1, c.Outcome)
+			}
+			r.settleAt(r.seated[0][i%2], c, 0)
+		}
+	}
+}
+
+func TestAnExcessRefusesCallsAtOnceInItsRegionAndSoonInOthers(t *testing.T) {
+	for _, spec := range settlingSpecs {
+		r, item := storyOf([]int{3, 2, 2}, spec), bank.Item{Cost: 1, Limit: spec.Limit, PerSubject: spec.PerSubject}
+		c := r.hold(r.seated[0][0], item)
+		r.runFor(2 * time.Minute) // so it is late
+		r.settleAt(r.seated[0][1], c, 400)
+		refuses := func(gates ...*process) {
+			for _, p := range gates {
+				if got := r.hold(p, item).Outcome; got != bank.Empty && got != bank.Reached {
+					t.Errorf("%+v: a call at %v got the outcome %d", spec, p, got)
+				}
+			}
+		}
+		if refuses(r.seated[0]...); !spec.PerSubject {
+			r.runFor(time.Second)
+			refuses(slices.Concat(r.seated[1], r.seated[2])...)
+		}
+	}
+}
+
+func TestALimitIsReachedOnlyOnceItsHoldsHaveEnded(t *testing.T) {
+	for _, spec := range []book.Spec{settlingSpecs[0], settlingSpecs[2]} {
+		r, item := storyOf([]int{2, 2}, spec), bank.Item{Cost: 50, Limit: spec.Limit, PerSubject: spec.PerSubject}
+		p := r.otherGate(0)
+		r.runFor(time.Minute)
+		r.settleAt(p, r.hold(p, item), 50)
+		late := r.hold(p, item)
+		if got := r.hold(p, item).Outcome; late.Outcome != bank.Paid || got != bank.Empty {
+			t.Errorf("%+v: the second call got the outcome %d, and the third %d", spec, late.Outcome, got)
+		}
+		r.runFor(time.Minute)
+		r.settleAt(p, late, 0)
+		if got := r.hold(p, item).Outcome; got != bank.Reached {
+			t.Errorf("%+v: after a late refund, a call got the outcome %d", spec, got)
+		}
+	}
+}
+
+func TestAnHeirKnowsOfEverySettlement(t *testing.T) {
+	r, item := storyOf([]int{3}, settlingSpecs[0]), bank.Item{Cost: 10, Limit: 100}
+	p := r.plainGate(0)
+	var calls []*bank.Charge
+	for range 9 {
+		calls = append(calls, r.hold(p, item))
+		r.runFor(time.Millisecond)
+	}
+	for _, c := range calls {
+		r.settleAt(p, c, 1)
+	}
+	r.bankOf(0).kill(false)
+	r.runFor(3 * time.Second)
+	if got := r.settleAt(p, calls[0], 99); got != (bank.Outcomes{}) {
+		t.Errorf("a repeat got %+v", got)
+	}
+	if item.Cost = 91; r.hold(p, item).Outcome != bank.Paid {
+		t.Error("the refunds are lost")
+	}
+}
+
+func TestATicketLastsAnHour(t *testing.T) {
+	r := storyOf([]int{1}, book.Spec{Period: book.Month, Limit: 100})
+	p, item := r.seated[0][0], bank.Item{Cost: 10, Limit: 100}
+	first := r.hold(p, item)
+	r.settleAt(p, first, 1)
+	second := r.hold(p, item)
+	r.runFor(time.Hour - time.Second)
+	if again, late := r.settleAt(p, first, 50), r.settleAt(p, second, 50); again.First != 0 || late.First != 1 {
+		t.Errorf("within the hour, a repeat got %+v and a first settlement %+v", again, late)
+	}
+	r.runFor(5 * time.Minute)
+	if got := r.settleAt(p, first, 50); got != (bank.Outcomes{Old: 1}) {
+		t.Errorf("after the hour, a repeat got %+v", got)
+	}
+}
