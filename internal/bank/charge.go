@@ -75,6 +75,7 @@ type Item struct {
 	has     float64 // what the purse has for it
 	brought float64 // what its hop has taken from the purse
 	mark    float64 // the cell's, after that
+	stays   bool    // it is left out of its hop, and the purse pays when the receipt comes
 }
 
 // isCounted reports whether a hop names an item. It leaves out a shadow that cannot be charged, or has just been refused.
@@ -82,6 +83,14 @@ func (item *Item) isCounted() bool { return item.PerSubject || item.cell != nil 
 
 // lacks reports whether the purse has too little for an item that is counted.
 func (item *Item) lacks() bool { return item.isCounted() && item.has+crumb < float64(item.Cost) }
+
+// mayStay reports whether the purse is all but sure to be able to pay for an item once the rest have been paid for.
+// Most hops are for a bucket beside a month, and the month would double the bank's work.
+func (item *Item) mayStay() bool {
+	const spareCalls = 16
+	c := item.cell
+	return !c.bucket && !c.period.Fleeting() && !item.Shadow && item.Hold == 0 && item.lots[1] == nil && item.has >= spareCalls*float64(item.Cost)
+}
 
 // HopTimeout is the longest that a hop takes.
 const HopTimeout = 100 * time.Millisecond

@@ -71,8 +71,8 @@ const (
 func (t *teller) endSession(linked bool) (unanswered []*Charge) {
 	for t.sent.len() > 0 {
 		if ch := t.sent.pop(); ch != nil {
-			unanswered, t.confirmation.givenUp = append(unanswered, ch), append(t.confirmation.givenUp, ch.id)
-			t.refundBrought(ch)
+			unanswered = append(unanswered, ch)
+			t.disown(ch)
 		}
 	}
 	t.out.reset()
@@ -217,13 +217,15 @@ func (t *teller) send(ch *Charge, now Instant, atOnce bool) {
 	for i := range ch.Items {
 		item := &ch.Items[i]
 		cost := float64(item.Cost)
-		if item.brought = 0; !item.isCounted() {
+		if item.brought, item.stays = 0, false; !item.isCounted() {
 			continue
 		} else if item.PerSubject {
 			if a := t.book.Account(item.Account); a != nil {
 				t.out.needs = max(t.out.needs, a.Created)
 			}
 			t.hop.items = append(t.hop.items, hopItem{account: item.Account, shadow: item.Shadow, hold: item.Hold, cost: cost, perSubject: true, subject: item.Subject, limit: item.Limit})
+			continue
+		} else if item.stays = !atOnce && item.mayStay(); item.stays {
 			continue
 		}
 		low := false
@@ -346,9 +348,14 @@ func (t *teller) trimSent() {
 
 // giveUp ends a hop that has no receipt.
 func (t *teller) giveUp(ch *Charge) {
+	t.disown(ch)
+	t.fail(ch)
+}
+
+// disown has the bank undo whatever it has done for a hop.
+func (t *teller) disown(ch *Charge) {
 	t.confirmation.givenUp = append(t.confirmation.givenUp, ch.id)
 	t.refundBrought(ch)
-	t.fail(ch)
 }
 
 // fail ends a charge whose hop has been given up. A shadow refuses nothing, so a call that hopped only for those passes.
@@ -542,11 +549,19 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 		t.confirm()
 		return
 	}
+	if r.outcome == Paid && !t.canPayWhatStayed(ch) { // so the bank undoes its sale, and the call hops with everything
+		t.disown(ch)
+		t.unsent = append(t.unsent, ch)
+		return
+	}
 	t.done, ch.Outcome = append(t.done, ch), r.outcome
 	answers := r.items
 	for i := range ch.Items {
 		item := &ch.Items[i]
 		if !item.isCounted() {
+			continue
+		} else if item.stays {
+			t.settleStayed(item, ch)
 			continue
 		}
 		var answer receiptItem
@@ -577,6 +592,19 @@ func (t *teller) looksAgain(ch *Charge) bool {
 		}
 	}
 	return true
+}
+
+// canPayWhatStayed fails if other calls or a recall have taken the units of an item that was left out of its hop.
+func (t *teller) canPayWhatStayed(ch *Charge) bool {
+	return !slices.ContainsFunc(ch.Items, func(item Item) bool { return item.stays && (!t.look(&item, ch.At) || item.lacks()) })
+}
+
+func (t *teller) settleStayed(item *Item, ch *Charge) {
+	if t.look(item, ch.At); ch.Outcome == Paid {
+		t.take(item, float64(item.Cost))
+		t.count(item, ch.At)
+	}
+	item.describe(ch.At)
 }
 
 // settle applies a receipt to one item.
