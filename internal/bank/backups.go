@@ -75,6 +75,8 @@ const (
 	proposeEvery = 250 * time.Millisecond
 	// manyDirty rows are flushed though nothing waits for them.
 	manyDirty = 512
+	// But not while so many flushes are on their way. Every sale waits for a backup that is far behind, and its row would be sent each time.
+	mostUnbacked = 8
 )
 
 // flush sends the backups what has changed. While one flush is on its way, the next gathers. But flushes are also the backups'
@@ -84,7 +86,8 @@ func (b *bank) flush() {
 		b.wantsFlush, b.isHurried = true, true
 	}
 	mayGo := b.flushed == b.backed || b.awake-b.flushedAt >= heartbeat
-	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && mayGo || len(b.dirty)+(len(b.changes)+len(b.stakes.dirty))/4 >= manyDirty {
+	isLarge := len(b.dirty)+(len(b.changes)+len(b.stakes.dirty))/4 >= manyDirty && b.flushed-b.backed < mostUnbacked
+	if b.isHurried = b.isHurried && b.wantsFlush; b.isHurried && mayGo || isLarge {
 		b.flushNow()
 	}
 }

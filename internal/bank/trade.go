@@ -160,8 +160,12 @@ func (b *bank) takeAsk(from int, a *ask) {
 	if a.dry && a.lot != 0 {
 		b.takeSpending(from, &a.spending)
 	}
-	if b.newAsks.len() < mostNewAsks {
-		b.newAsks.push(newAsk{*a, from, b.time})
+	asks := &b.newAsks
+	if a.IsUrgent() {
+		asks = &b.urgentAsks
+	}
+	if asks.len() < mostNewAsks {
+		asks.push(newAsk{*a, from, b.time})
 	}
 }
 
@@ -201,7 +205,7 @@ func (b *bank) offer(e entry, v *tuning.View, w *waitingAsk) bool {
 func (b *bank) weighAsk(a *newAsk) {
 	var v tuning.View
 	w := waitingAsk{newAsk: *a, ends: b.time + askWait}
-	if b.time-a.cameAt > askLasts || !b.mayGive(a.from) {
+	if !b.mayGive(a.from) {
 		return
 	}
 	e, ok := b.entry(a.account)

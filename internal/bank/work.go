@@ -10,9 +10,9 @@ import (
 // It is done in slices, and the node answers hops between them.
 
 type working struct {
-	wishes  queue[wish]
-	newAsks queue[newAsk]
-	due     queue[dueReview]
+	wishes              queue[wish]
+	urgentAsks, newAsks queue[newAsk]
+	due                 queue[dueReview]
 
 	slices     int // that have been done in this beat; zero between beats
 	workedFrom time.Duration
@@ -48,46 +48,64 @@ func (b *bank) work() (again bool) {
 	if b.slices++; b.slices == 1 {
 		b.workedFrom = b.awake
 	}
-	b.accounts = b.accounts[:0]
-	size := min(max((b.wishes.len()+b.newAsks.len())/slicesBehind, sliceSize), largestSlice)
-	switch {
-	case b.wishes.len() > 0:
-		for _, w := range b.wishes.first(size) {
-			b.accounts = append(b.accounts, w.account)
-		}
-		b.fetch(b.accounts)
-		for range b.accounts {
-			w := b.wishes.pop()
-			if e, ok := b.entry(w.account); ok {
-				b.setFloat(e, w.float)
-			}
-		}
-	case b.newAsks.len() > 0:
-		asks := b.newAsks.first(size)
-		for i := range asks {
-			b.accounts = append(b.accounts, asks[i].account)
-		}
-		b.fetch(b.accounts)
-		for range b.accounts {
-			b.weighAsk(b.newAsks.front())
-			b.newAsks.pop()
-		}
-	default:
-		for b.isReviewDue() && len(b.accounts) < size {
-			b.accounts = append(b.accounts, b.due.pop().account)
-		}
-		b.fetch(b.accounts)
-		for _, id := range b.accounts {
-			b.rows.at(id).isDue = false
-			if e, ok := b.entry(id); ok {
-				b.review(e)
-			}
-		}
-	}
+	left := min(max((b.wishes.len()+b.urgentAsks.len()+b.newAsks.len())/slicesBehind, sliceSize), largestSlice)
+	left -= b.grantWishes(left)
+	left -= b.weighAsks(&b.urgentAsks, left)
+	left -= b.weighAsks(&b.newAsks, min(left, largestSlice/4))
+	b.reviewDue(max(min(left, sliceSize), sliceSize/4))
 	return b.awake-b.workedFrom < longestWork && b.hasWork()
 }
 
-func (b *bank) hasWork() bool { return b.wishes.len() > 0 || b.newAsks.len() > 0 || b.isReviewDue() }
+// grantWishes does up to so many, and returns how many.
+func (b *bank) grantWishes(most int) int {
+	b.accounts = b.accounts[:0]
+	for _, w := range b.wishes.first(most) {
+		b.accounts = append(b.accounts, w.account)
+	}
+	b.fetch(b.accounts)
+	for range b.accounts {
+		w := b.wishes.pop()
+		if e, ok := b.entry(w.account); ok {
+			b.setFloat(e, w.float)
+		}
+	}
+	return len(b.accounts)
+}
+
+// weighAsks is like grantWishes. It first drops those that are too old.
+func (b *bank) weighAsks(q *queue[newAsk], most int) int {
+	for q.len() > 0 && b.time-q.front().cameAt > askLasts {
+		q.pop()
+	}
+	asks := q.first(most)
+	b.accounts = b.accounts[:0]
+	for i := range asks {
+		b.accounts = append(b.accounts, asks[i].account)
+	}
+	b.fetch(b.accounts)
+	for range asks {
+		b.weighAsk(q.front())
+		q.pop()
+	}
+	return len(asks)
+}
+
+func (b *bank) reviewDue(most int) {
+	for b.accounts = b.accounts[:0]; b.isReviewDue() && len(b.accounts) < most; {
+		b.accounts = append(b.accounts, b.due.pop().account)
+	}
+	b.fetch(b.accounts)
+	for _, id := range b.accounts {
+		b.rows.at(id).isDue = false
+		if e, ok := b.entry(id); ok {
+			b.review(e)
+		}
+	}
+}
+
+func (b *bank) hasWork() bool {
+	return b.wishes.len() > 0 || b.urgentAsks.len() > 0 || b.newAsks.len() > 0 || b.isReviewDue()
+}
 
 func (b *bank) isReviewDue() bool { return b.due.len() > 0 && b.due.front().at <= b.time }
 

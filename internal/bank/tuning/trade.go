@@ -16,6 +16,12 @@ type Ask struct {
 	Claim
 }
 
+// IsUrgent reports whether an ask is of a busy account. A bank that is behind weighs those first, since each would flood its region with hops.
+func (a *Ask) IsUrgent() bool {
+	const busy = 0.03 // units a millisecond
+	return a.Rate > busy
+}
+
 // An Offer is what one region gives another.
 type Offer struct {
 	book.Share
