@@ -13,8 +13,7 @@ import (
 
 // A call must not wait for the node's lock, since the other calls of its turn would wait with it. Nor should a lane's reader,
 // since to sleep and be woken costs more than most messages do. So both leave an errand if the lock is held, and go on.
-// Whoever holds the lock runs the errands before anything else. Those that come meanwhile pass to a goroutine of their own,
-// since on a busy bank they never end, and the holder has calls to decide or a lane to read.
+// Errands are run by a goroutine of their own, since on a busy bank they never end, and the holder has calls to decide or a lane to read.
 
 // An errand is a hop, some settlements or a message.
 type errand struct {
@@ -35,22 +34,26 @@ type errandList struct {
 // mostLeft bounds the bytes of messages that are left, to about a millisecond of work. Beyond it readers wait in turn, and so their peers do.
 const mostLeft = 32 << 10
 
+// leastRun is how many bytes of them are read before the lock is yielded. To pass it on, and to send what a run has written, take as long as a few messages.
+const leastRun = 8 << 10
+
 // A nodeLock is a mutex with errands. Only the feed, ticks and mail wait for it, and they go ahead of all that only tries it.
 // A flooded bank that was late with those would let its leases lapse, and every call would then hop.
 type nodeLock struct {
 	sync.Mutex
-	node    *Node
-	running errandList // belongs to the holder
+	node           *Node
+	running        errandList // belongs to the holder, as does its place in that
+	next, nextByte int
 
 	waiters   atomic.Int32
 	room      *semaphore.Weighted // for messages in left
-	isWanted  atomic.Bool         // left is not empty
+	isWanted  atomic.Bool         // some errand is yet to be run
 	hasRunner atomic.Bool
 	leftMu    sync.Mutex
 	left      errandList
 }
 
-// Lock waits for no more than one run of errands, besides the other waiters.
+// Lock waits for no more than a short run of errands, besides the other waiters.
 func (l *nodeLock) Lock() {
 	l.waiters.Add(1)
 	l.Mutex.Lock()
@@ -73,16 +76,13 @@ func (l *nodeLock) sendRunner() {
 }
 
 func (l *nodeLock) run() {
-	for l.isWanted.Load() && l.TryLock() {
-		l.node.runAndUnlock(Instant{}, nil)
-	}
 	l.hasRunner.Store(false)
-	if l.isWanted.Load() && l.TryLock() { // or else its holder will
-		l.Unlock()
+	if l.isWanted.Load() {
+		l.runLeft()
 	}
 }
 
-// runLeft is for whoever has just left an errand, in case the holder let go before that.
+// runLeft runs errands, unless the lock has a holder or a waiter to see to them.
 func (l *nodeLock) runLeft() {
 	if l.TryLock() {
 		l.node.doAndUnlock(Instant{}, nil)
@@ -118,27 +118,41 @@ func (l *nodeLock) leaveMessage(from book.NodeID, msg []byte, now Instant) {
 	l.runLeft()
 }
 
-// runErrands is for the holder of the lock.
-func (n *Node) runErrands() {
+// runErrands is for the holder of the lock. If it yields, it runs no more than one list, and stops soon if somebody waits for the lock.
+func (n *Node) runErrands(yields bool) {
 	l := &n.mu
 	if !l.isWanted.Load() {
 		return
+	} else if l.next < len(l.running.errands) {
+		if n.runList(yields); yields {
+			return
+		}
 	}
 	l.leftMu.Lock()
 	l.left, l.running = errandList{l.running.errands[:0], l.running.bytes[:0], 0}, l.left
-	l.isWanted.Store(false)
 	l.leftMu.Unlock()
 	l.room.Release(l.running.room)
-	bytes := l.running.bytes
-	for _, e := range l.running.errands {
+	l.next, l.nextByte = 0, 0
+	n.runList(yields)
+}
+
+func (n *Node) runList(yields bool) {
+	l := &n.mu
+	for from := l.nextByte; l.next < len(l.running.errands); {
+		e, bytes := l.running.errands[l.next], l.running.bytes[l.nextByte:]
+		l.running.errands[l.next], l.next, l.nextByte = errand{}, l.next+1, l.nextByte+e.size
 		if now := n.setTime(e.now); e.charge != nil {
 			n.hop([]*Charge{e.charge}, now)
 		} else if e.settling != nil {
 			n.settle(e.settling, now)
 		} else {
 			n.receive(e.from, slices.Clip(bytes[:e.size]), now)
-			bytes = bytes[e.size:]
+		}
+		if yields && l.nextByte-from >= leastRun && l.waiters.Load() > 0 {
+			break
 		}
 	}
-	clear(l.running.errands)
+	l.leftMu.Lock()
+	l.isWanted.Store(l.next < len(l.running.errands) || len(l.left.errands) > 0)
+	l.leftMu.Unlock()
 }

@@ -114,28 +114,34 @@ func NewNode(cfg Config, host Host) *Node {
 	return n
 }
 
-// do runs f with the node's lock, sends all that may leave, and then tells the charges that have their outcomes.
+// do runs the errands and then f with the node's lock, sends all that may leave, and then tells the charges that have their outcomes.
 func (n *Node) do(now Instant, f func(now Instant)) {
 	n.mu.Lock()
+	n.runErrands(false)
 	n.doAndUnlock(now, f)
 }
 
-// try is do, unless somebody has the lock.
+// doFirst is do, but on a bank it goes ahead of the errands. The feed brings hundreds of updates a second, and could not wait for a run of those at each.
+func (n *Node) doFirst(now Instant, f func(now Instant)) {
+	n.mu.Lock()
+	if n.bank == nil {
+		n.runErrands(false)
+	}
+	n.doAndUnlock(now, f)
+}
+
+// try is do, unless somebody has the lock or errands are waiting for it.
 func (n *Node) try(now Instant, f func(now Instant)) (done bool) {
-	if done = n.mu.TryLock(); done {
+	if done = !n.mu.isWanted.Load() && n.mu.TryLock(); done {
 		n.doAndUnlock(now, f)
 	}
 	return done
 }
 
 func (n *Node) doAndUnlock(now Instant, f func(now Instant)) {
-	n.runAndUnlock(now, f)
-	n.mu.sendRunner()
-}
-
-func (n *Node) runAndUnlock(now Instant, f func(now Instant)) {
 	var room [64]*Charge
 	done := n.run(now, f, room[:0])
+	n.mu.sendRunner() // so that the next errands do not wait for this one's writes and callers
 	n.unlocked()
 	for _, ch := range done {
 		ch.Done()
@@ -151,10 +157,12 @@ func (n *Node) setTime(now Instant) Instant {
 	return now
 }
 
-// run runs the errands and then f, if there is one. It returns the charges that have their outcomes, without the lock.
+// run runs f, or errands if there is none. It returns the charges that have their outcomes, without the lock.
 func (n *Node) run(now Instant, f func(now Instant), done []*Charge) []*Charge {
 	defer n.mu.Mutex.Unlock()
-	if n.runErrands(); f != nil {
+	if f == nil {
+		n.runErrands(true)
+	} else {
 		f(n.setTime(now))
 	}
 	for {
@@ -233,7 +241,7 @@ func (n *Node) ChargeAll(charges []*Charge, now Instant) {
 		anyHops = anyHops || ch.Outcome == Hops
 	}
 	n.purse.mu.Unlock()
-	if anyHops && n.isBank.Load() && !n.mu.isWanted.Load() {
+	if anyHops && n.isBank.Load() {
 		n.try(now, func(now Instant) { n.hopAtOnce(charges, now) })
 	}
 }
@@ -273,7 +281,7 @@ func (n *Node) hop(charges []*Charge, now Instant) {
 
 // Apply takes in an update of the book.
 func (n *Node) Apply(u *nodev1.BookUpdate, now Instant) {
-	n.do(now, func(now Instant) {
+	n.doFirst(now, func(now Instant) {
 		var changes book.Changes
 		n.withPurse(func() { changes = n.book.Apply(u); n.purse.forget(changes) })
 		n.follow(changes, now)
@@ -476,7 +484,7 @@ func (n *Node) dispatch(from book.Node, msg []byte, now Instant) (err error) {
 // ReceiveMail takes a message from the bank of another region.
 func (n *Node) ReceiveMail(fromRegion int, msg []byte, now Instant) (err error) {
 	h, records, err := readHead(msg)
-	n.do(now, func(Instant) {
+	n.doFirst(now, func(Instant) {
 		if err == nil && n.bank != nil && h.epoch == n.book.Epoch() && h.needs <= n.book.Latest() && uint(fromRegion) < book.MaxRegions {
 			err = n.bank.receiveMail(fromRegion, h, records)
 		}
@@ -487,11 +495,12 @@ func (n *Node) ReceiveMail(fromRegion int, msg []byte, now Instant) (err error) 
 // Tick does what is due, and returns how long after it the next should come. A bank works in slices, so that may be no time at all.
 func (n *Node) Tick(now Instant) (next time.Duration) {
 	more, isWorking := false, false
-	n.do(now, func(now Instant) {
+	n.doFirst(now, func(now Instant) {
 		n.withPurse(func() { more = n.teller.tick(now) })
 	})
 	var lead book.Time
-	n.do(now, func(now Instant) {
+	n.doFirst(now, func(now Instant) {
+		n.runErrands(true) // between a beat's slices
 		if lead = tuning.ReportLead; n.bank != nil {
 			if isWorking = n.bank.work(); isWorking {
 				return
