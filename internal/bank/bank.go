@@ -68,6 +68,7 @@ type guest struct {
 	sales   queue[sale] // that it has yet to confirm
 	transit *bankTransit
 	vacating
+	shortening
 
 	out   draft            // leaves at once
 	later draft            // leaves once the backups have the next flush
@@ -203,6 +204,11 @@ func (b *bank) receive(from book.Node, records []byte) error {
 			b.takeCarriedSpans(from.ID, &c)
 		case leavingKind:
 			g.leaving = true
+		case shortenedKind:
+			var until book.Time
+			if number(&c, &until); !c.failed {
+				b.takeShortened(g, until)
+			}
 		case vacateKind:
 			var seat []vacancy
 			if codeVacancies(&c, &seat); !c.failed {

@@ -99,7 +99,7 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			read[ack](&c)
 		case welcomeKind:
 			see(Record{"welcome", 0, 0, read[welcome](&c)})
-		case backedKind, noticedKind, quietKind, takenKind:
+		case shortenedKind, backedKind, noticedKind, quietKind, takenKind:
 			number(&c, &n)
 		}
 	}

@@ -79,6 +79,9 @@ const (
 	// A gate that stops gives up its seat, and the bank says when it has asked for all that it needs (departure.go).
 	vacateKind
 	vacatedKind
+	// A bank asks a gate to shorten its lease, and the gate says to what (joining.go).
+	shortenKind
+	shortenedKind
 )
 
 // A hello opens a session. It is repeated until it is welcomed.

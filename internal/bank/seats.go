@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
-// A gate that joins or goes changes no row. Its seat's part of every float passes to the others at a time after every lease.
+// A gate that joins or goes changes no row. Its seat's part of every float passes to the others at a time after every lease (joining.go).
 // Their buckets grow then, and begin to fill, and the windows that are dealt from then on are divided among them.
 
 const (
@@ -49,7 +49,9 @@ func (b *bank) wantsSeat(g *guest) bool {
 // tendSeats seats and unseats gates, and renews their leases.
 func (b *bank) tendSeats() {
 	b.seats = slices.DeleteFunc(b.seats, func(s seat) bool { return s.until < b.time })
-	from, taken := max(b.leasesEnd, b.sellsUntil, b.reach())+1, 0
+	// No row has been brought past this time, by this bank or by one that has crashed.
+	used := max(b.reach()+mostAhead, b.book.LatestOpening(), b.lastCrash(), b.blank)
+	from, taken := max(b.leasesEnd, used)+1, 0
 	for i := range b.seats {
 		s := &b.seats[i]
 		g := b.guest(s.gate)
@@ -59,9 +61,9 @@ func (b *bank) tendSeats() {
 		}
 	}
 	for _, g := range b.guests {
-		if b.wantsSeat(g) && b.seatOf(g.ID) == nil && len(b.seats) < mostSeats {
+		if b.wantsSeat(g) && b.seatOf(g.ID) == nil && len(b.seats) < mostSeats && !b.makesRoom(g) {
 			b.seats, b.leasesEnd, taken = append(b.seats, seat{gate: g.ID, from: from, until: from}), from, taken+1
-			g.seatedIn = b.flushed + 1
+			g.seatedIn, g.askedAt = b.flushed+1, 0
 		}
 	}
 	if seats, _ := b.seatsAt(book.Never); seats != taken {
@@ -97,7 +99,7 @@ func (b *bank) reseat(from book.Time, seats int) {
 }
 
 func (b *bank) renew(s *seat, g *guest) {
-	if g == nil {
+	if g == nil || g.isShortening {
 		return
 	}
 	b.renewPastKeepers(s, g)
@@ -137,7 +139,7 @@ const (
 type stocking struct {
 	isStocking  bool
 	nextToStock uint32
-	giftsDue    book.Time // by when other regions should have answered what stocking has asked of them
+	stockedBy   book.Time // by when the seats have begun, and other regions should have answered what stocking has asked of them
 }
 
 // stock takes a step in stocking the gates that are new, and reports whether it can take another at once.
@@ -163,7 +165,7 @@ func (b *bank) stock() (more bool) {
 		}
 	}
 	more = b.nextToStock < b.book.Size() && len(gates) > 0
-	if b.isStocking = more || b.time < b.giftsDue; !b.isStocking {
+	if b.isStocking = more || b.time < b.stockedBy; !b.isStocking {
 		for _, g := range gates {
 			g.stock = stocked
 			g.later.add(stockedKind)
@@ -177,8 +179,8 @@ func (b *bank) beginStocking() bool {
 		return false
 	}
 	for _, g := range b.guests {
-		if s := b.seatOf(g.ID); g.stock == unstocked && s != nil && s.from <= b.time {
-			g.stock, b.isStocking, b.nextToStock = beingStocked, true, 0
+		if s := b.seatOf(g.ID); g.stock == unstocked && s != nil {
+			g.stock, b.isStocking, b.nextToStock, b.stockedBy = beingStocked, true, 0, max(b.stockedBy, s.from)
 		}
 	}
 	return b.isStocking
@@ -193,9 +195,9 @@ func (b *bank) stockWith(id uint32, gates []*guest, seated []book.Time) {
 	p := &e.latest
 	if p.had == 0 && !e.IsLong() { // the window opened before the line began, and no reserve has made up for that
 		b.review(e)
-		b.giftsDue = b.time + stillFor
+		b.stockedBy = max(b.stockedBy, b.time+stillFor)
 	}
-	seats, _ := b.seatsAt(b.time)
+	seats, _ := b.seatsAt(book.Never)
 	units := seatPart(usualFloat(e.Account, &r, book.Share{Flow: p.left}), seats, e.Account, &r).Flow
 	for i, g := range gates {
 		if units > 0 && units <= p.left && seated[i] > p.dealtAt {

@@ -421,6 +421,8 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 			c.flags(&t.isQuiet)
 		case stockedKind:
 			t.stocked = true
+		case shortenKind:
+			t.shorten()
 		case vacatedKind:
 			t.departure, t.spans = saidGoodbye, nil // so no later recall opens a window with the seat's part
 			t.out.add(goodbyeKind)

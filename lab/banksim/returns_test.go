@@ -61,3 +61,20 @@ func TestARecallFindsNothingAtAGateThatHasGivenUpItsSeat(t *testing.T) {
 		t.Errorf("overspent or stranded: %d of %d were paid", paid, limit)
 	}
 }
+
+func TestANewGateIsReadyBeforeALeaseIsOverAndCostsNoCall(t *testing.T) {
+	r := newRun(1, []int{3}, []tenant{{limits: []limit{bucket(1000, time.Second, 3000), window(10_000_000, month)}, rate: 300, atHome: 1, seed: 1}})
+	r.onAnswer = func(a arrival, c *bank.Charge, hopped bool) {
+		if c.Outcome != bank.Paid || hopped {
+			t.Errorf("the call at %v has outcome %d, and hopped: %v", a.at, c.Outcome, hopped)
+		}
+	}
+	var joiner *process
+	r.at(r.start+5*time.Second, func() { joiner = r.world.start(0, gate) })
+	r.at(r.start+5*time.Second+900*time.Millisecond, func() {
+		if !joiner.node.Ready() {
+			t.Error("the new gate is not ready")
+		}
+	})
+	r.play(r.draw(10 * time.Second))
+}

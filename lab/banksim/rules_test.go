@@ -52,7 +52,8 @@ var rules = []struct {
 	{"4 an old float is kept back", "overspent", []patch{{"rows.go", "out = larger(now, b.floated(e, &e.was, t, d, seats))", "out = now"}}},
 	{"4 a pool's noted tap ends with a change of its float or its loans", "overspent", []patch{{"rows.go", "if e.Bucket {\n\t\te.generation = 0", "if false {\n\t\te.generation = 0"}}},
 	{"4 a round waits for every seat", "overspent", []patch{{"notices.go", "at, heard := b.heard(r)", "at, heard := b.time, true"}}},
-	{"4 seats change after every lease", "overspent", []patch{{"seats.go", "max(b.leasesEnd, b.sellsUntil, b.reach())+1, 0", "b.reach()+1, 0"}}},
+	{"4 seats change after every lease", "overspent", []patch{{"seats.go", "max(b.leasesEnd, used)+1, 0", "used+1, 0"}}},
+	{"4 a gate keeps to a lease that it has shortened", "overspent", []patch{{"joining.go", "number(t.out.add(shortenedKind), &t.leaseEnds)", "number(t.out.add(shortenedKind), &t.latest)"}}},
 	{"4 a closed window has no float", "panic", []patch{{"floats.go", " && r.Whole.Flow > 0:", ":"}}},
 
 	{"5 what is in a float is not lent", "overspent|panic", []patch{{"trade.go", "return isDealt && e.float.from != 0 && !e.isFloating() &&", "return isDealt &&"}}},

@@ -38,6 +38,15 @@ func (b *Book) DealAt(t Time) *Deal {
 	return b.deals[b.dealIndex(t)]
 }
 
+// LatestOpening returns the latest time, ahead of its own, as of which a node may have opened a window: that of an account's birth,
+// or of a deal that follows an empty one.
+func (b *Book) LatestOpening() Time {
+	if b.dealingResumes(b.time, Never) {
+		return max(b.time, b.DealAt(Never).From)
+	}
+	return b.time
+}
+
 // Deal returns the deal with some number, or nil if it is forgotten or yet to come.
 func (b *Book) Deal(number uint32) *Deal {
 	if len(b.deals) == 0 || number-b.deals[0].Number >= uint32(len(b.deals)) {
