@@ -95,11 +95,16 @@ func (r *Replica) considerLostDisks() {
 	r.restart.vouched = r.restart.vouched && !r.mostDisksRemain() // an operator vouches for one loss, not for the next
 	r.considerLoss()
 	advice := r.lostDisks()
-	if advice != "" && !r.restart.alarmed {
+	if advice == "" {
+		r.restart.alarmed, r.restart.lostSince = false, r.now.Mono
+	} else if !r.restart.alarmed && r.now.Mono-r.restart.lostSince > alarmAfter {
+		r.restart.alarmed = true
 		r.Logger.Error("a majority of disks is lost", "waiting_for", advice)
 	}
-	r.restart.alarmed = advice != ""
 }
+
+// alarmAfter outlasts the founding of a cluster, in which most voters have just copied their first state.
+const alarmAfter = 5 * silenceLimit
 
 // ClosesWindows reports whether, after a vouch, the open windows of quota will be closed once an empty voter has copied our state.
 func (r *Replica) ClosesWindows() bool { return r.restart.losses != 0 || r.vouchedForFew() }

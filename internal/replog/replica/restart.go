@@ -38,10 +38,11 @@ type restart struct {
 	cleanStop *nodev1.CleanStop // the mark on its disk, until it resumes; or nil
 	resumed   bool              // its disk is known to be the latest, so it needs no floor
 
-	// empty.go explains these three.
-	losses  uint32 // what the position's count of losses is to become, or zero
-	vouched bool   // an operator has let empty keepers copy our state, though most disks may be lost
-	alarmed bool   // the loss of most disks has been logged, and still stands
+	// empty.go explains these four.
+	losses    uint32        // what the position's count of losses is to become, or zero
+	vouched   bool          // an operator has let empty keepers copy our state, though most disks may be lost
+	lostSince time.Duration // when most disks were last not seen to be lost
+	alarmed   bool          // the loss of most disks has been logged, and still stands
 
 	stranded bool // the same goes for most voters' being of another history
 }
