@@ -21,8 +21,9 @@ func (v *version) code(c *coder) {
 	number(c, &v.flush)
 }
 
-// heirStartsIn is how much longer than usual a keeper waits for a new bank's first word.
-const heirStartsIn = 600 * time.Millisecond
+// heirStartsIn is how much longer than usual a keeper waits for a new bank's first word, unless their link breaks.
+// That gate has just been given another's calls too, and a keeper in its place would begin with 2 s of empty pools.
+const heirStartsIn = 2500 * time.Millisecond
 
 // keptStandby returns what a node is in a tenure that has just begun.
 func (n *Node) keptStandby(post *book.Post, now Instant) standby {

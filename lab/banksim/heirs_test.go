@@ -82,3 +82,18 @@ func TestAnHeirTakesFromASmallBucketWhatMayHaveBeenSold(t *testing.T) {
 		}
 	}
 }
+
+// An heir has the calls of two gates, and may stall as it takes over. Its keeper would make a worse bank.
+func TestAnHeirThatIsSlowToBeginIsNotDeposed(t *testing.T) {
+	r := story([]int{2}, bucket(100, time.Second, 300))
+	heir, tenure := r.otherGate(0), r.log.post(0).Tenure
+	r.bankOf(0).pause(10*time.Second, true)
+	for r.log.post(0).Tenure == tenure {
+		r.runFor(time.Millisecond)
+	}
+	heir.pause(2400*time.Millisecond, true)
+	r.runFor(5 * time.Second)
+	if post := r.log.post(0); post.Tenure != tenure+1 {
+		t.Errorf("the post is %+v", post)
+	}
+}
