@@ -1,10 +1,6 @@
 package tuning
 
-import (
-	"math"
-
-	"github.com/tollgate/tollgate/internal/bank/book"
-)
+import "math"
 
 // Trading compares what one more unit is worth to two regions, in calls that it would save from being refused.
 
@@ -76,25 +72,34 @@ func tail(x float64) (p float64) {
 	return p
 }
 
-// negligible is a power of e beside which 1 is.
-const negligible = 12
-
 // loss returns the units a millisecond that a share of a bucket refuses, by the formula for a dam with exponential inputs.
-func (v *View) loss(s book.Share, rate float64) float64 {
-	dam := func(rate float64) float64 {
-		load, clumps := rate/max(s.Flow, rate/1e6, 1e-18), s.Room/(v.Cost*v.clump())
-		if math.Abs(1-load) < 1e-6 {
-			return rate / (1 + clumps)
-		}
-		if power := (1 - load) * clumps; power > negligible {
-			return 0
-		} else if power < -negligible {
-			return rate * (load - 1) / load
-		} else {
-			return rate * (1 - load) / (math.Exp(power) - load)
-		}
+// Its room is counted in clumps.
+func loss(flow, clumps, rate float64) float64 {
+	load := rate / max(flow, rate*1e-6, 1e-18)
+	return rate * ((1-doubling)*spill(load, clumps) + doubling*spill(2*load, clumps))
+}
+
+// spill returns the part of its calls that a dam refuses.
+func spill(load, clumps float64) float64 {
+	const negligible = 12 // a power of e, beside which 1 is
+	switch power := (1 - load) * clumps; {
+	case power > negligible:
+		return 0
+	case power < -negligible:
+		return 1 - 1/load
+	case math.Abs(1-load) < 1e-6:
+		return 1 / (1 + clumps)
+	default:
+		return (1 - load) / (exp(power) - load)
 	}
-	return (1-doubling)*dam(rate) + doubling*dam(2*rate)
+}
+
+// exp is math.Exp for small powers, to five digits and in a third of the time.
+func exp(x float64) float64 {
+	whole := int64(x*math.Log2E+1024.5) - 1024
+	r := x - float64(whole)*math.Ln2
+	square := r * r
+	return (1 + r + square*(1./2+r*(1./6)+square*(1./24+r*(1./120)))) * math.Float64frombits(uint64(whole+1023)<<52)
 }
 
 // flowWorth returns the chance that more Flow would be used, if the region had so much more.
@@ -103,14 +108,16 @@ func (v *View) flowWorth(a *Ask, more float64) float64 {
 	if !v.Bucket {
 		return v.odds(Need{a.Held.Flow, a.Rate * v.length()}, more)
 	}
-	s, step := book.Share{Flow: max(a.Held.Flow+more, 0), Room: max(a.Held.Room, min(2*v.clump()*v.Cost, v.Whole.Room))}, v.flowGrain()
-	return (v.loss(s, a.Rate) - v.loss(book.Share{Flow: s.Flow + step, Room: s.Room}, a.Rate)) / step
+	clump := v.clump() * v.Cost
+	flow, clumps, step := max(a.Held.Flow+more, 0), max(a.Held.Room, min(2*clump, v.Whole.Room))/clump, v.flowGrain()
+	return (loss(flow, clumps, a.Rate) - loss(flow+step, clumps, a.Rate)) / step
 }
 
 // roomWorth returns how often a unit of a bucket's room would save a call before it next moves, if the region had so much more.
 func (v *View) roomWorth(a *Ask, more float64) float64 {
-	s, step := book.Share{Flow: max(a.Held.Flow, min(a.Rate, v.Whole.Flow)/2), Room: max(a.Held.Room+more, 0)}, v.roomGrain()
-	return (v.loss(s, a.Rate) - v.loss(book.Share{Flow: s.Flow, Room: s.Room + step}, a.Rate)) / step * roomStays * v.length()
+	perClump := 1 / (v.clump() * v.Cost)
+	flow, room, step := max(a.Held.Flow, min(a.Rate, v.Whole.Flow)/2), max(a.Held.Room+more, 0), v.roomGrain()
+	return (loss(flow, room*perClump, a.Rate) - loss(flow, (room+step)*perClump, a.Rate)) / step * roomStays * v.length()
 }
 
 // flowGrain and roomGrain return the least that is worth moving.
