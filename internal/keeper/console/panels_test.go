@@ -42,6 +42,18 @@ func TestALimitShowsItsCost(t *testing.T) {
 	s.seeNow("#limits", "5 a call")
 }
 
+func TestATenantSeesItsCreditsItsMetersAndItsParentsLimits(t *testing.T) {
+	s := newStandIn(t)
+	s.answer("ListLimits", `{"limits":[{"name":"credits","forever":true,"meter":"tokens"}]}`)
+	s.answer("Quota", `{"windows":[{"name":"credits","limit":"1000","spent":"1000","balance":"0"},
+		{"name":"parent:api","parent":"platform","limit":"60","windowSeconds":60,"spent":"7"},{"name":"parent:credits","parent":"platform","spent":"5","balance":"-5"}]}`)
+	s.answer("ListUsage", fmt.Sprintf(`{"usage":[{"start":%q,"allowed":"1","units":"1","meters":{"tokens":"1200"}}]}`, time.Now().UTC().Truncate(24*time.Hour).Format(time.RFC3339)))
+	s.open(acmesPage)
+	s.see("#limits", "credits a prepaid balance on the meter tokens .* 0 left")
+	s.seeNow("#limits", `parent:api 60 a minute parent platform 7 .*parent:credits a prepaid balance parent platform 5 5 owed`)
+	s.see("#usage", "1 units, 1,200 tokens")
+}
+
 func TestWhereTheUnitsAreTakesNoOtherLimitForAPlainWindow(t *testing.T) {
 	s := newStandIn(t)
 	s.answer("ListLimits", `{"limits":[{"tenant":"acme"}]}`)

@@ -2,7 +2,7 @@
 
 import { call, poll } from "./api.js";
 import { $, failure, h, number, set, show, span, svg } from "./dom.js";
-import { terms, where } from "./policy.js";
+import { creditsLeft, terms, where } from "./policy.js";
 
 const PARTS = { spent: "spent", share: "in regions", reserve: "in reserve", forfeited: "forfeited", unreachable: "unreachable" };
 const USUAL = ["spent", "share", "reserve"];
@@ -39,12 +39,12 @@ async function refresh() {
 }
 
 // tally adds a window's shares up, by region and in all.
-function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, unreachable = 0, granted, home, homeDeclared, shares = [] }) {
+function tally({ name, limit, windowSeconds, start, reserve, spent, forfeited, unreachable = 0, granted, home, homeDeclared, balance, shares = [] }) {
   const sum = (some, part) => some.reduce((total, s) => total + Number(s[part] ?? 0), 0);
   const held = (some) => ({ spent: sum(some, "spent"), share: sum(some, "share") });
   const regions = Map.groupBy(shares, (s) => s.region);
   return {
-    name, limit: Number(limit ?? 0), seconds: windowSeconds, start: Number(start),
+    name, limit: Number(limit ?? 0), seconds: windowSeconds, start: Number(start ?? 0), balance,
     granted: granted ? `, with ${number(granted)} granted back` : "",
     home: home ? ` · ${homeDeclared ? "declared" : "learnt"} home: ${home}` : "",
     whole: { share: Math.max(held(shares).share - unreachable, 0), unreachable: Number(unreachable), spent: Number(spent ?? 0), reserve: Number(reserve ?? 0), forfeited: Number(forfeited ?? 0) },
@@ -65,7 +65,7 @@ function draw({ regions }) {
 
   return (w) => {
     const left = Math.max(0, (w.start + w.seconds) * 1000 - Date.now());
-    caption.textContent = `of ${number(w.limit)}${w.granted} · resets in ${span(Math.ceil(left / 1000) * 1000)}${w.home}`;
+    caption.textContent = `of ${number(w.limit)}${w.granted} · ${w.balance ? `prepaid, ${creditsLeft(w)}` : `resets in ${span(Math.ceil(left / 1000) * 1000)}`}${w.home}`;
     legend.replaceChildren(...Object.entries(PARTS).filter(([part]) => USUAL.includes(part) || w.whole[part])
       .map(([part, label]) => h(`li.${part}`, h("i.dot"), h("strong", number(w.whole[part])), label)));
     whole.update(w.whole, w.limit);

@@ -2,7 +2,7 @@
 
 import { apply, call, hex, poll } from "./api.js";
 import { $, bar, failure, h, hintText, number, show, table } from "./dom.js";
-import { ruleText, terms } from "./policy.js";
+import { creditsLeft, ruleText, terms } from "./policy.js";
 import { watchUsage } from "./usage.js";
 
 const EVERY = 5000, PAGE = 20, MOST = 1000;
@@ -60,22 +60,26 @@ function watchHeading(id, me) {
   poll(EVERY, refresh, failed);
 }
 
-const standing = ({ plan, suspended, allowByDefault, anonymous, home }) => [
+const standing = ({ plan, suspended, allowByDefault, anonymous, home, parent }) => [
   h(`span.pill.${suspended ? "bad" : "good"}`, suspended ? "suspended" : "active"),
   h("p", plan ? ["On the plan ", h("strong", plan)] : "On no plan", allowByDefault ? " · allows what no rule forbids" : " · allows only what a rule permits",
-    anonymous && " · has the calls with no key", home && ` · has its home in ${home}`),
+    anonymous && " · has the calls with no key", home && ` · has its home in ${home}`, parent && ` · also pays the limits of ${parent}`),
 ];
 
 function watchLimits(tenant) {
   const panel = $("#limits");
   poll(EVERY, async () => {
     // The limits are worth showing even if the gates cannot say what is spent.
-    const [{ limits }, { windows = [] }] = await Promise.all([
+    const [{ limits = [] }, { windows = [] }] = await Promise.all([
       call("ListLimits", { tenant, includePlan: true, pageSize: MOST }), call("Quota", { tenant }).catch(() => ({}))]);
     const row = (l) => limitRow(l, windows.find((w) => w.name === l.name && !w.per));
-    show(panel, limits ? table(["Name", "Limit", "From", "", "Spent now", "Refused with room today"], limits.map(row)) : h("p.hint", "It has no limit."));
+    const rows = [...limits.map(row), ...windows.filter((w) => w.parent).map((w) => limitRow(parentsLimit(w), !w.per && w || undefined))];
+    show(panel, rows.length ? table(["Name", "Limit", "From", "", "Spent now", "Refused with room today"], rows) : h("p.hint", "It has no limit."));
   }, (error) => show(panel, failure(error)));
 }
+
+// A child is told only how its parent's limits stand, so their terms are read from that.
+const parentsLimit = (w) => ({ ...w, forever: Boolean(w.balance), calendarMonth: !w.burst && w.windowSeconds > 86400 });
 
 function limitRow(l, window) {
   const known = window && !l.burst, spent = Number(window?.spent ?? 0); // a bucket has no window to spend
@@ -84,9 +88,9 @@ function limitRow(l, window) {
   return h("tr",
     h("td.name", l.name),
     h("td.wrap", terms(l)),
-    h("td.hint", l.plan ? `plan ${l.plan}` : "its own"),
-    h("td", known && !l.open && bar({ share: spent / window.limit, forfeited: lostUnits / window.limit })),
-    h("td", known ? number(spent) : "–", lost.map((part) => h("p.error", `${number(window[part])} ${part}`)),
+    h("td.hint", l.parent ? `parent ${l.parent}` : l.plan ? `plan ${l.plan}` : "its own"),
+    h("td", known && !l.open && bar({ share: spent / (window.limit ?? 1), forfeited: lostUnits / (window.limit ?? 1) })),
+    h("td", known ? number(spent) : "–", window?.balance && h("p", h("strong", creditsLeft(window))), lost.map((part) => h("p.error", `${number(window[part])} ${part}`)),
       known && window.granted && h("p.hint", `${number(window.granted)} granted back`)),
     h("td", window ? number(Number(window.refusedWithRoomToday ?? 0)) : "–"));
 }

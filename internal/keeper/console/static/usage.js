@@ -37,6 +37,12 @@ export function watchUsage(tenant) {
 const calls = (column, part) => Number(column[part] ?? 0);
 const total = (column) => Object.keys(PARTS).reduce((sum, part) => sum + calls(column, part), 0);
 
+function meters(columns) {
+  const sums = new Map();
+  for (const [name, units] of columns.flatMap((c) => Object.entries(c.meters ?? {}))) sums.set(name, (sums.get(name) ?? 0) + Number(units));
+  return [...sums.keys()].sort().map((name) => `, ${number(sums.get(name))} ${name}`).join("");
+}
+
 const doubts = (partial, crashes) => [
   partial && h("p.error", "This is partial: some counts may be missing."),
   crashes.length > 0 && h("p.error", `This may lack the last 15 s of calls at a gate that crashed, in the ${crashes.length > 1 ? "hours" : "hour"} from ${crashes.join(", ")} UTC.`),
@@ -48,7 +54,7 @@ function chart(columns, period) {
     h("div.title",
       h("ul.legend", Object.entries(PARTS).map(([part, tone]) =>
         h(`li.${tone}`, h("i.dot"), h("strong", number(columns.reduce((sum, c) => sum + calls(c, part), 0))), part))),
-      h("p.hint", `${number(columns.reduce((sum, c) => sum + calls(c, "units"), 0))} units · ${number(peak)} calls in the busiest ${period}`)),
+      h("p.hint", `${number(columns.reduce((sum, c) => sum + calls(c, "units"), 0))} units${meters(columns)} · ${number(peak)} calls in the busiest ${period}`)),
     svg("svg.columns", { viewBox: `0 0 ${columns.length} ${HEIGHT}`, preserveAspectRatio: "none", role: "img", "aria-label": `Calls by ${period}` },
       columns.map((c, x) => column(c, x, peak || 1))),
     h("p.axis.hint", h("span", columns[0].label), h("span", "A call shows within a minute."), h("span", `${columns.at(-1).label} UTC`)),
@@ -58,7 +64,7 @@ function chart(columns, period) {
 function column(c, x, peak) {
   let y = HEIGHT;
   return svg("g",
-    svg("title", `${c.label}: ${Object.keys(PARTS).map((part) => `${number(c[part])} ${part}`).join(", ")}, ${number(c.units)} units`),
+    svg("title", `${c.label}: ${Object.keys(PARTS).map((part) => `${number(c[part])} ${part}`).join(", ")}, ${number(c.units)} units${meters([c])}`),
     svg("rect.slot", { x, width: 1, height: HEIGHT }),
     Object.entries(PARTS).map(([part, tone]) => {
       const height = (HEIGHT * calls(c, part)) / peak;
