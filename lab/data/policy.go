@@ -162,9 +162,12 @@ func (d *Set) Join(id, name string) *tollgatev1.Change {
 	return putTenant(&tollgatev1.Tenant{Id: id, AllowByDefault: true, Plan: new(d.Prefix() + name)})
 }
 
-// Limits puts every limit, and every tenant that has a plan on it.
+// Limits puts every limit, every tenant that has a plan on it, and every child under its parent.
 func (d *Set) Limits() (all record.Edits) {
 	for _, g := range d.Groups {
+		if g.Parent != "" {
+			all = append(all, d.Adopt(&g, g.Parent)...)
+		}
 		for i, id := range d.Members(&g) {
 			if g.Plan {
 				all = append(all, d.Join(id, g.Name))
@@ -197,7 +200,7 @@ func NamedLimit(tenant string, l scenario.Limit) *tollgatev1.Limit {
 	def := &tollgatev1.Limit{
 		Tenant: tenant, Name: l.Name, Limit: uint64(l.Limit.Int()), WindowSeconds: uint32(l.Window.Seconds()), CalendarMonth: l.Month, Burst: uint64(l.Burst.Int()),
 		WaitMs: uint32(l.Wait.Milliseconds()), Path: l.Path, Methods: l.Methods, Cost: uint32(l.Cost.Int()), CostFromCall: l.CostFromCall, Shadow: l.Shadow,
-		CostFromAnswer: l.CostFromAnswer,
+		CostFromAnswer: l.CostFromAnswer, Meter: l.Meter, Forever: l.Forever,
 	}
 	if l.Global {
 		def.Per, def.Scope = l.Per, "global"

@@ -119,6 +119,12 @@ func (o *operator) script(n int, e scenario.Event) record.Change {
 			c.Edits = append(c.Edits, data.PutLimit(data.NamedLimit(id, *e.Limit)))
 		}
 	}
+	if e.Parent != nil {
+		c.Edits = append(c.Edits, d.Adopt(g, *e.Parent)...)
+	}
+	if e.Grant != nil {
+		c.Edits = append(c.Edits, d.Grant(g, *e.Grant)...)
+	}
 	return c
 }
 

@@ -12,8 +12,8 @@ import (
 // "us-east/keeper-0 by hour", each tenant's counts over all periods.
 type Usage map[string]map[string]Counts
 
-// Counts are the calls that were allowed, denied and limited, and then the units of those allowed.
-type Counts [4]uint64
+// Counts are the calls that were allowed, denied and limited, and then the units of those allowed: bare, and of each of MeterNames.
+type Counts [4 + len(MeterNames)]uint64
 
 // A Bill is each tenant's calls over all periods, as one keeper gave them during a run.
 type Bill struct {
@@ -44,4 +44,22 @@ func ReadUsage(dir string) (u Usage, bills []Bill, err error) {
 	d := gob.NewDecoder(f)
 	err = errors.Join(d.Decode(&u), d.Decode(&bills))
 	return u, bills, err
+}
+
+// Plus adds column to column.
+func (c Counts) Plus(more Counts) Counts {
+	for i := range c {
+		c[i] += more[i]
+	}
+	return c
+}
+
+// Covers reports whether no column is below the other's.
+func (c Counts) Covers(other Counts) bool {
+	for i := range c {
+		if c[i] < other[i] {
+			return false
+		}
+	}
+	return true
 }

@@ -88,8 +88,8 @@ func (o Options) export(ctx context.Context, k cluster.Keeper, period tollgatev1
 			return nil, err
 		}
 		for _, u := range page.Msg.Usage {
-			sum, units := sums[u.Tenant], unitsIn(u, status.Msg.Format)
-			sums[u.Tenant] = record.Counts{sum[0] + u.Allowed, sum[1] + u.Denied, sum[2] + u.Limited, sum[3] + units}
+			row := record.Counts{u.Allowed, u.Denied, u.Limited, unitsIn(u, status.Msg.Format), u.Meters[record.MeterNames[0]], u.Meters[record.MeterNames[1]]}
+			sums[u.Tenant] = sums[u.Tenant].Plus(row)
 		}
 		token = page.Msg.NextPageToken
 	}

@@ -183,7 +183,9 @@ var tenantName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,30}(/[a-z0-9-]{1,30})?$`)
 func (f *flaws) tenants(s *Scenario) {
 	var names []string
 	limit := func(l Limit) {
-		f.require(l.Month != (l.Window >= time.Second) && l.Window%time.Second == 0, "limit %s: give it a window of whole seconds, as in 1m, or else `month: true`", l.Name)
+		f.require((l.Month || l.Forever) != (l.Window >= time.Second) && l.Window%time.Second == 0,
+			"limit %s: give it a window of whole seconds, as in 1m, or else `month: true` or `forever: true`", l.Name)
+		f.meter(s, l)
 	}
 	for _, t := range s.Tenants {
 		f.require(tenantName.MatchString(t.Name) && t.Name != Crowd && !slices.Contains(names, t.Name),
@@ -193,6 +195,7 @@ func (f *flaws) tenants(s *Scenario) {
 			"tenant %s: only the crowd makes sessions during the run", t.Name)
 		f.require(t.SizesUpTo == 1 || !t.Plan, "tenant %s: tenants that share a plan cannot differ in size", t.Name)
 		names = append(names, t.Name)
+		f.parent(s, t.Parent)
 		f.shape(t.Shape)
 		f.variety(t.Name, t.Calls)
 		for _, b := range t.Bursts {
@@ -207,8 +210,11 @@ func (f *flaws) tenants(s *Scenario) {
 	}
 	for _, e := range s.Changes.Events {
 		f.oneOf("tenant", e.Tenant, names...)
-		f.require(e.At < s.Duration && (e.Revoke || e.Limit != nil || e.Plan != nil || e.Join != ""),
-			"the event at %v needs a `revoke`, a `limit`, a `plan` or a `join`, and a time within the run", e.At)
+		f.require(e.At < s.Duration && (e.Revoke || e.Limit != nil || e.Plan != nil || e.Join != "" || e.Parent != nil || e.Grant != nil),
+			"the event at %v needs a `revoke`, a `limit`, a `plan`, a `join`, a `parent` or a `grant`, and a time within the run", e.At)
+		if f.grant(e.Grant); e.Parent != nil {
+			f.parent(s, *e.Parent)
+		}
 		hasPlan := func(t Tenant) bool { return t.Name == e.Join && t.Plan }
 		f.require(e.Join == "" || slices.ContainsFunc(s.Tenants, hasPlan), "the event at %v joins %q, which is not a tenant with `plan: true`", e.At, e.Join)
 		for _, l := range e.Plan {

@@ -193,7 +193,8 @@ type Tenant struct {
 	Keys    Number  `yaml:"keys"`
 	Rules   Number  `yaml:"rules"`
 	Limits  []Limit `yaml:"limits"`
-	Plan    bool    `yaml:"plan"` // the limits are those of a plan, which has the tenant's name
+	Plan    bool    `yaml:"plan"`   // the limits are those of a plan, which has the tenant's name
+	Parent  string  `yaml:"parent"` // the named tenant among whose members these are dealt
 	Traffic Phases  `yaml:"traffic"`
 	Shape   Shape   `yaml:"shape"`
 	Bursts  []Burst `yaml:"bursts"`
@@ -221,6 +222,8 @@ type Limit struct {
 	Methods      []string `yaml:"methods"`
 	Cost         Number   `yaml:"cost"`
 	CostFromCall bool     `yaml:"cost_from_call"`
+	Meter        string   `yaml:"meter"`   // one of record.MeterNames
+	Forever      bool     `yaml:"forever"` // a prepaid balance, in place of a limit and a window
 
 	// The stream's clients settle each ticket at once, as a success that has cost 1.
 	CostFromAnswer bool `yaml:"cost_from_answer"`
@@ -250,8 +253,10 @@ type Event struct {
 	Tenant string        `yaml:"tenant"`
 	Revoke bool          `yaml:"revoke"` // all of its keys
 	Limit  *Limit        `yaml:"limit"`
-	Plan   []Limit       `yaml:"plan"` // all the limits of the tenant's plan
-	Join   string        `yaml:"join"` // the tenant whose plan it moves to
+	Plan   []Limit       `yaml:"plan"`   // all the limits of the tenant's plan
+	Join   string        `yaml:"join"`   // the tenant whose plan it moves to
+	Parent *string       `yaml:"parent"` // empty for none
+	Grant  *Grant        `yaml:"grant"`
 }
 
 // Fault is harm done at a set time.

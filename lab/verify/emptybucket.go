@@ -38,7 +38,7 @@ func (c charge) surelyHolds(v *verifier, d *demand) bool {
 	const unusable = 2e9 // a bucket's parts leave room for the refill of the present second, and of the next near an edge
 	level, since := c.floorAt(v, d.sent)
 	full := level >= float64(c.Burst)/2+c.rate()*unusable+float64(c.cost)
-	return full && !v.troubled(since, d.answered) && len(v.termsOf(d.tenant, c.limit, v.began, d.answered)) == 1
+	return full && !v.troubled(since, d.answered) && len(v.termsOf(c.limit, v.began, d.answered)) == 1
 }
 
 // noteBucketCall is given a bucket's calls in order of sending.

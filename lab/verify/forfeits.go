@@ -12,6 +12,7 @@ import (
 
 const (
 	// seatsPercent is the most that killed gates hold of a long limit, apart from what a tenant's recent calls have earned them.
+	// A balance is allowed no such loss.
 	seatsPercent = 3
 	// earnedFor is well over the time for which a call makes its gate keep units in hand.
 	earnedFor = int64(30 * time.Second)
@@ -103,7 +104,7 @@ func (v *verifier) mostForfeited(w suspectWindow, terms []write[*limit], until i
 			switch withKeeper := f.kills > 0 && f.keeperHarmed || f.harmed && f.keeperCrashed; {
 			case isLong && withKeeper || !isLong && f.kills > 0:
 				lostIn[g.region] += max(f.kills, 1) // the region may have been sent more after each
-			case f.kills > 0:
+			case f.kills > 0 && !w.Forever:
 				seats = highest * seatsPercent / 100
 			}
 		}

@@ -6,17 +6,24 @@ import (
 	"github.com/tollgate/tollgate/lab/record"
 )
 
-// longestHold returns the highest waitMs of the limits that a call matches, among all that any tenant of its key has ever had.
+// longestHold returns the highest waitMs of the limits that a call matches, among all that any tenant of its key, or any parent of one, has ever had.
 func (m *model) longestHold(c *record.Call) (longest int64) {
 	if !m.holdsCalls {
 		return 0
 	}
-	consider := func(t *tenant) {
+	considerOwn := func(t *tenant) {
 		for i := 0; t != nil && i < len(t.limits); i++ {
 			for _, l := range t.limits[i].waiting {
 				if l.matches(m, c) {
 					longest = max(longest, int64(l.WaitMs)*int64(time.Millisecond))
 				}
+			}
+		}
+	}
+	consider := func(t *tenant) {
+		if considerOwn(t); t != nil {
+			for _, w := range t.parent.writes() {
+				considerOwn(w.value)
 			}
 		}
 	}

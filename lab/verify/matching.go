@@ -31,11 +31,17 @@ func fits(path, pattern string) bool {
 }
 
 func (l *limit) costOf(c *record.Call) int64 {
-	if l.CostFromCall && c.Cost > 0 {
-		return int64(c.Cost)
+	said := c.Cost
+	if l.Meter != "" {
+		said = record.MetersOf(c.Cost)[slices.Index(record.MeterNames[:], l.Meter)]
+	}
+	if l.takesCallsCost() && said > 0 {
+		return int64(said)
 	}
 	return l.usualCost
 }
+
+func (l *limit) takesCallsCost() bool { return l.CostFromCall || l.Meter != "" && !l.CostFromAnswer }
 
 // subjectOf returns a digest of the key, the address or the attribute by which a limit counts a call.
 func (l *limit) subjectOf(m *model, c *record.Call) uint64 {

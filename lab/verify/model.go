@@ -33,6 +33,7 @@ type model struct {
 	keyless
 
 	holdsCalls bool // some limit has had waitMs
+	hasMeters  bool // some limit has had a meter, so calls name them
 	seesPlans  bool // some rule may depend on its tenant's plan
 }
 
@@ -48,6 +49,7 @@ type tenant struct {
 	anonymous cell[bool]
 	rules     ruleSet
 	plan      cell[*plan]
+	parent    cell[*tenant]
 	limits    []*namedLimit
 	unlimited Admission // calls that no limit matched
 
@@ -128,6 +130,7 @@ func newModel(setup *record.Setup, cs *changes) (*model, error) {
 	}
 	for _, t := range m.tenants {
 		t.adoptPlans()
+		m.hasMeters = m.hasMeters || slices.ContainsFunc(t.limits, func(n *namedLimit) bool { return n.metered })
 		m.holdsCalls = m.holdsCalls || slices.ContainsFunc(t.limits, func(n *namedLimit) bool { return n.waiting != nil })
 	}
 	m.compile(runtime.GOMAXPROCS(0))
@@ -159,7 +162,7 @@ func (m *model) edit(by *change, edits record.Edits, keys []uint32) error {
 		if id != "" && byID[id] == nil {
 			return fmt.Errorf("the record does not give the index of key %s", id)
 		}
-		if !m.editKey(by, e, byID[id]) && !m.editTenant(by, e) && !m.editKeyless(by, e) {
+		if !m.editKey(by, e, byID[id]) && !m.editTenant(by, e) && !m.editKeyless(by, e) && !m.editCredits(by, e) {
 			return fmt.Errorf("the verifier does not know the edit %s", editName(e))
 		}
 	}
@@ -197,6 +200,9 @@ func (m *model) editTenant(by *change, e *tollgatev1.Change) bool {
 		}
 		if e.PutTenant.Plan != nil {
 			m.tenant(e.PutTenant.Id).plan.put(by, m.plan(*e.PutTenant.Plan))
+		}
+		if id := e.PutTenant.Parent; id != nil {
+			m.setParent(by, m.tenant(e.PutTenant.Id), *id)
 		}
 	case *tollgatev1.Change_PutPlan:
 		m.plan(e.PutPlan.Id).define(by, e.PutPlan)

@@ -96,5 +96,9 @@ func (v *verifier) definitions(t *tenant, n *namedLimit, l *ledger, from, to int
 			}
 		}
 	}
-	return slices.DeleteFunc(all, func(w write[*limit]) bool { return w.value == nil || w.value.ledger != l })
+	all = slices.DeleteFunc(all, func(w write[*limit]) bool { return w.value == nil || w.value.ledger != l })
+	if l.seconds == forever {
+		return v.withGrants(n, all, from, to)
+	}
+	return all
 }

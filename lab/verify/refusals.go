@@ -208,7 +208,7 @@ func (c charge) refuse(v *verifier, d *demand) {
 			w.putOff = map[uint32]putOff{}
 		}
 		w.putOff[d.gate] = run
-	} else if !v.troubled(start*1e9, d.answered) && len(v.termsOf(d.tenant, c.limit, run.first, d.answered)) == 1 {
+	} else if !v.troubled(start*1e9, d.answered) && len(v.termsOf(c.limit, run.first, d.answered)) == 1 {
 		v.broke(SameAnswer, "A tenant whose window was spent was still told share_empty after 20 s.", func() []string {
 			return []string{
 				fmt.Sprintf("tenant %s, limit %q, the %d s from %s: allows had spent %d units of %d", d.tenant.id, c.Name, c.seconds, clock(start*1e9), w.named, c.units),
@@ -258,8 +258,8 @@ func (d *demand) windowsWithRoom(v *verifier) (windows []suspectWindow) {
 }
 
 // termsOf returns the definitions that a limit may have had from one time to another, or none if the record does not say what they spent.
-func (v *verifier) termsOf(t *tenant, l *limit, from, to int64) []write[*limit] {
-	n := t.limits[slices.IndexFunc(t.limits, func(n *namedLimit) bool { return n.name == l.Name })]
+func (v *verifier) termsOf(l *limit, from, to int64) []write[*limit] {
+	t, n := l.of.owner, l.of
 	all := v.definitions(t, n, l.ledger, from, to)
 	if len(n.doubtful) > 0 || len(t.plan.doubtful) > 0 || slices.ContainsFunc(all, func(w write[*limit]) bool {
 		return w.value.Shadow || w.value.usualCost != l.usualCost || w.by != nil && w.by.doubt != nil
@@ -299,7 +299,11 @@ func (v *verifier) accuse(s suspect) []string {
 			continue
 		}
 		// An edit reaches a gate's units before it reaches its answers, and a raise takes a moment to come round.
-		terms := v.termsOf(s.tenant, w.limit, w.start*1e9, s.answered)
+		since := w.start * 1e9
+		if w.Forever { // its having been empty before a grant excuses nothing
+			since = s.sent
+		}
+		terms := v.termsOf(w.limit, since, s.answered)
 		if len(terms) == 0 {
 			return nil
 		}
@@ -314,8 +318,8 @@ func (v *verifier) accuse(s suspect) []string {
 			continue
 		}
 		later := w.windows[w.start]
-		onlyCheaper := w.CostFromCall && later != nil && later.named < w.spent+w.cost
-		if later == nil || onlyCheaper || later.lastSent <= s.answered+v.skew || len(v.termsOf(s.tenant, w.limit, s.sent, later.lastAnswered)) != 1 {
+		onlyCheaper := w.takesCallsCost() && later != nil && later.named < w.spent+w.cost
+		if later == nil || onlyCheaper || later.lastSent <= s.answered+v.skew || len(v.termsOf(w.limit, s.sent, later.lastAnswered)) != 1 {
 			return nil
 		}
 		if v.comebackExplains(w, later, s.answered) {

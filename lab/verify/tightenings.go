@@ -40,8 +40,10 @@ func (v *verifier) checkAllow(d *demand) {
 	}
 }
 
-// mayTighten reports whether a ledger is one of a tenant's windows, with more than one definition.
-func (l *ledger) mayTighten() bool { return l.redefined && l.refillSeconds == 0 && l.per == "" }
+// mayTighten reports whether a ledger is one of a tenant's windows, with more than one definition, or a balance.
+func (l *ledger) mayTighten() bool {
+	return (l.redefined || l.seconds == forever) && l.refillSeconds == 0 && l.per == ""
+}
 
 func (w *window) fly(v *verifier, d *demand, c charge) {
 	for len(w.inFlight) > 0 && w.inFlight[0].answered+v.skew < d.sent {
@@ -60,7 +62,7 @@ func (v *verifier) checkFit(d *demand, c charge, w *window) {
 		return
 	}
 	units := c.units
-	for _, def := range v.definitions(d.tenant, d.tenant.limit(c.Name), c.ledger, d.sent-loweringGrace+grace, d.answered) {
+	for _, def := range v.definitions(c.of.owner, c.of, c.ledger, d.sent-loweringGrace+grace, d.answered) {
 		if !def.value.Shadow {
 			units = max(units, def.value.units)
 		}
@@ -75,7 +77,7 @@ func (v *verifier) checkFit(d *demand, c charge, w *window) {
 	if inShadow := w.inShadow; spent > units {
 		v.broke(Bounded, "A call was allowed above the limit that then held.", func() []string {
 			return []string{
-				fmt.Sprintf("tenant %s, limit %q, the %d s from %s", d.tenant.id, c.Name, c.seconds, clock(w.start*1e9)),
+				fmt.Sprintf("tenant %s, limit %q, the %d s from %s", c.of.owner.id, c.Name, c.seconds, clock(w.start*1e9)),
 				fmt.Sprintf("a call sent at %s was allowed at version %d, when the limit was at most %d", clock(d.sent), d.version, units),
 				fmt.Sprintf("with it at least %d units were spent, and a shadow had allowed %d", spent, inShadow),
 			}

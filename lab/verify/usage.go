@@ -35,11 +35,11 @@ type UsageTotals struct {
 type usageBounds struct {
 	least, answered record.Counts
 	unsure          uint64 // calls that may count as allowed, denied or limited
-	unsureUnits     uint64
+	unsureUnits     record.Counts
 	dueBy           map[int]record.Counts // the calls of least, by the first bill that must have them
 }
 
-// The place of each status in record.Counts, and that of units.
+// The place of each status in record.Counts, and that of the first kind of units.
 const unitsColumn = 3
 
 var usageColumns = map[uint16]int{200: 0, 401: 1, 403: 1, 429: 2}
@@ -61,11 +61,11 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 		total := uint64(0)
 		for tenant, b := range bounds {
 			got, excess := reported[source][tenant], uint64(0)
-			short := got[unitsColumn] < b.least[unitsColumn]
+			most := b.answered.Plus(b.unsureUnits)
 			for i := range got[:unitsColumn] {
-				short, excess, total = short || got[i] < b.least[i], excess+got[i]-min(got[i], b.answered[i]), total+got[i]
+				most[i], excess, total = most[i]+b.unsure, excess+got[i]-min(got[i], b.answered[i]), total+got[i]
 			}
-			if f.Checked++; !short && excess <= b.unsure && got[unitsColumn] <= b.answered[unitsColumn]+b.unsureUnits {
+			if f.Checked++; got.Covers(b.least) && most.Covers(got) && excess <= b.unsure {
 				continue
 			}
 			if f.Violations++; len(f.Stories) < storiesOfAKind {
@@ -85,7 +85,7 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 // checkBills holds each bill of the run to the calls before it and to the bill before it, and the settled usage to the last.
 func checkBills(f *Finding, tenant string, b *usageBounds, bills []record.Bill, settled record.Usage) {
 	hold := func(source string, got, least record.Counts, why string) {
-		if f.Checked++; got[0] >= least[0] && got[1] >= least[1] && got[2] >= least[2] && got[3] >= least[3] {
+		if f.Checked++; got.Covers(least) {
 			return
 		}
 		if f.Violations++; len(f.Stories) < storiesOfAKind {
@@ -94,9 +94,7 @@ func checkBills(f *Finding, tenant string, b *usageBounds, bills []record.Bill, 
 	}
 	var due, shown record.Counts
 	for i, bill := range bills {
-		for column, calls := range b.dueBy[i] {
-			due[column] += calls
-		}
+		due = due.Plus(b.dueBy[i])
 		source := fmt.Sprintf("Bill %d, from %s,", i+1, bill.Source)
 		hold(source, bill.Calls[tenant], due, "over a minute before it clients had seen")
 		hold(source, bill.Calls[tenant], shown, "the bill before had")
@@ -121,9 +119,9 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bill
 	}
 	visit := func(c *record.Call) {
 		column, final := usageColumns[c.Status]
-		tenants, units := put[c.Key], uint64(max(c.Cost, 1))
-		if final && c.Status != 200 {
-			units = 0
+		tenants, counts := put[c.Key], record.Counts{}
+		if !final || c.Status == 200 {
+			counts = v.unitsOf(c)
 		}
 		i := sort.Search(len(v.model.ranges), func(i int) bool { return v.model.ranges[i].last >= c.Key })
 		initial := i < len(v.model.ranges) && v.model.ranges[i].first <= c.Key
@@ -135,23 +133,18 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bill
 		case !final || len(tenants) != 1 || c.Reason == record.KeyRevoked && !initial: // it may have been revoked before it was put
 			for _, tenant := range tenants {
 				bounds[tenant].unsure++
-				bounds[tenant].unsureUnits += units
+				bounds[tenant].unsureUnits = bounds[tenant].unsureUnits.Plus(counts)
 				totals.Unsure++
 			}
 		default:
 			b := bounds[tenants[0]]
-			b.answered[column]++
-			b.answered[unitsColumn] += units
+			counts[column]++
+			b.answered = b.answered.Plus(counts)
 			if totals.Answered++; slices.ContainsFunc(crashes[c.Gate], func(f record.Fault) bool { return v.mayLose(f, c) }) {
 				totals.AtRisk++
 			} else {
-				b.least[column]++
-				b.least[unitsColumn] += units
 				first := sort.Search(len(bills), func(i int) bool { return bills[i].Sent > c.Answered+showsWithin+v.skew })
-				due := b.dueBy[first]
-				due[column]++
-				due[unitsColumn] += units
-				b.dueBy[first] = due
+				b.least, b.dueBy[first] = b.least.Plus(counts), b.dueBy[first].Plus(counts)
 			}
 		}
 	}
@@ -161,6 +154,16 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bill
 		}
 	}
 	return bounds, nil
+}
+
+// unitsOf returns the units that a call is billed if it is allowed.
+func (v *verifier) unitsOf(c *record.Call) (units record.Counts) {
+	if units[unitsColumn] = uint64(max(c.Cost, 1)); v.model.hasMeters {
+		for i, said := range record.MetersOf(c.Cost) {
+			units[unitsColumn+1+i] = uint64(said)
+		}
+	}
+	return units
 }
 
 // tenantsPut returns the tenants that changes gave each key, or may have.
