@@ -23,9 +23,10 @@ type definition struct {
 	Limit, Burst                        int64     `json:",string,omitempty"`
 	WindowSeconds, Cost, WaitMs         int64     `json:",omitempty"`
 	Key, Method, PathPrefix, Path, Per  string    `json:",omitempty"`
-	Scope                               string    `json:",omitempty"`
+	Scope, Meter                        string    `json:",omitempty"`
 	Methods                             []string  `json:",omitempty"`
 	Shadow, CalendarMonth, CostFromCall bool      `json:",omitempty"`
+	Forever, CostFromAnswer             bool      `json:",omitempty"`
 	Envoy                               *struct{} `json:",omitempty"` // such a limit meets no key's calls
 }
 
@@ -37,6 +38,9 @@ type count struct {
 }
 
 func (t definition) count() count {
+	if t.Forever {
+		t.WindowSeconds = forever
+	}
 	return count{t.Name, t.Per, cmp.Or(t.WindowSeconds, month), t.Burst > 0, t.isGlobal()}
 }
 
@@ -48,6 +52,8 @@ func (n count) kind() string {
 		return " (for each subject, over all regions)"
 	case n.per != "":
 		return " (for each subject)"
+	case n.length == forever:
+		return " (a balance)"
 	case n.length <= 10:
 		return " (up to 10 s)"
 	case n.length < 3600:
@@ -81,7 +87,7 @@ func (t definition) matches(e *Event) bool {
 }
 
 func (t definition) costOf(e *Event) int64 {
-	if own := number(e.Values["cost"]); t.CostFromCall && own > 0 {
+	if own := t.said(e); own > 0 {
 		return own
 	}
 	return max(1, t.Cost)
@@ -172,7 +178,7 @@ func (c *checker) judgeHistories() {
 		}
 		for i, e := range saved {
 			if i >= 2 && e.Min == saved[i-1].Version {
-				c.test("D19 an undo of the last edit brings back the limits before it", asJSON(e.Limits) == asJSON(saved[i-2].Limits), 0, "", saved[i-2], saved[i-1], e)
+				c.test("D19 an undo of the last edit brings back the limits before it", asJSON(withoutGrants(e.Limits)) == asJSON(withoutGrants(saved[i-2].Limits)), 0, "", saved[i-2], saved[i-1], e)
 			}
 		}
 		c.judgeSameAnswers(saved, calls[tenant])
@@ -213,7 +219,7 @@ func (c *checker) judgeSameAnswers(saved editions, calls []*Event) {
 		for _, t := range saved[i].Limits {
 			if t.namedIn(e) {
 				named++
-				right = right && !t.Shadow && t.mayMatch(e) && (t.Burst > 0 || e.Named[t.Name].Limit == t.Limit)
+				right = right && !t.Shadow && t.mayMatch(e) && (t.Burst > 0 || e.Named[t.Name].Limit == t.Limit || t.Forever && saved[i+1:].showBalance(t.Name, e))
 			} else {
 				right = right && (t.Shadow || !t.matches(e))
 			}

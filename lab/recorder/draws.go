@@ -40,7 +40,7 @@ const (
 )
 
 // Redrawing one of these makes another limit, which counts from zero, so a revision seldom does.
-var identifying = []string{"Limit.name", "Limit.window_seconds", "Limit.calendar_month", "Limit.burst", "Limit.per", "Limit.scope"}
+var identifying = []string{"Limit.name", "Limit.window_seconds", "Limit.calendar_month", "Limit.burst", "Limit.per", "Limit.scope", "Limit.forever"}
 
 func among[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
@@ -50,6 +50,7 @@ func newAuthor(r *rand.Rand, tenant, api string) *author {
 	of := func(choices ...any) func() any { return func() any { return among(r, choices...) } }
 	var (
 		own, yes = of(tenant), of(true)
+		family   = of(tenant, tenant, tenant, a.parent())
 		plan     = of(tenant+"-basic", tenant+"-pro")
 		name     = of("api", "api", "api", "api", "extra")
 		scope    = of(tenant+":read", tenant+":write")
@@ -64,6 +65,7 @@ func newAuthor(r *rand.Rand, tenant, api string) *author {
 		"Change.put_rule": {chance: 2}, "Change.delete_rule": {chance: 1}, "Change.delete_plan": {chance: 1},
 		"Change.suspend_tenant": {chance: 1}, "Change.resume_tenant": {chance: 1}, "Change.reserve_scope": {chance: 1}, "Change.release_scope": {chance: 1},
 		"Change.put_issuer": {chance: 2}, "Change.delete_issuer": {chance: 1}, "Change.revoke_jwt": {chance: 1},
+		"Change.grant_units": {chance: 1}, "Change.cancel_grant": {chance: 0.3}, // drawGrant adds more
 
 		"Tenant.id": {1, own}, "TenantRef.id": {1, own},
 		"Tenant.allow_by_default": {0.95, yes},
@@ -72,8 +74,15 @@ func newAuthor(r *rand.Rand, tenant, api string) *author {
 		"Tenant.keep_default":     {0.2, yes},
 		"Tenant.anonymous":        {0.05, of(true, false)},
 		"Tenant.home":             {0.4, func() any { return among(r, "", region()) }},
+		"Tenant.parent":           {0.6, of("", a.parent(), a.parent(), a.parent())},
 
-		"Limit.tenant": {1, own}, "LimitRef.tenant": {1, own},
+		"Grant.tenant": {1, family}, "GrantRef.tenant": {1, family},
+		"Grant.limit": {1, name}, "GrantRef.limit": {1, name},
+		"Grant.id": {1, of("a", "b", "c")}, "GrantRef.id": {1, of("a", "b", "c")},
+		"Grant.units":    {1, of(uint64(3), uint64(150), uint64(400), uint64(400))},
+		"Grant.withheld": {0.05, yes},
+
+		"Limit.tenant": {1, family}, "LimitRef.tenant": {1, family},
 		"Limit.name": {1, name}, "LimitRef.name": {1, name},
 		"Limit.limit":          {0.98, of(uint64(4), uint64(60), uint64(150), uint64(400), uint64(400), uint64(900), uint64(1500), uint64(2500))},
 		"Limit.window_seconds": {1, of(uint32(1), uint32(5), uint32(30), uint32(120), uint32(1800), uint32(3600), uint32(86400), uint32(86400))},
@@ -86,6 +95,8 @@ func newAuthor(r *rand.Rand, tenant, api string) *author {
 		"Limit.path":           {0.08, of("/a/*", "/a/**")},
 		"Limit.cost":           {0.2, of(uint32(1), uint32(2), uint32(7))},
 		"Limit.cost_from_call": {0.12, yes},
+		"Limit.meter":          {0.12, of("tokens")},
+		"Limit.forever":        {0.2, yes},
 		"Limit.shadow":         {0.35, yes},
 		"Limit.wait_ms":        {0.35, of(uint32(100), uint32(800), uint32(1000))},
 		"Limit.per":            {0.12, of("key", "ip", "attr:t")},
@@ -205,6 +216,9 @@ func (a *author) draw(m protoreflect.Message, f protoreflect.FieldDescriptor) {
 func (a *author) reconcile(message proto.Message) {
 	switch m := message.(type) {
 	case *v1.Limit:
+		if m.Forever {
+			m.Limit, m.WindowSeconds, m.CalendarMonth, m.Burst, m.Per, m.Scope = 0, 0, false, 0, "", ""
+		}
 		if m.Per != "" && m.Per != "ip" && (m.Scope == "global" || m.Scope == "" && a.chance(0.5)) {
 			m.Scope = "global"
 		} else if m.Per != "" {

@@ -43,6 +43,7 @@ type history struct {
 
 	saved  []uint64     // the versions of its edits
 	limits []definition // those in force
+	grants grants       // nil in the profile accounts, which has no balances and no parents
 	shut   bool         // an edit has been drawn that may deny its calls
 }
 
@@ -71,7 +72,7 @@ func playHistories(c *cluster) {
 			for more := true; more; more = beginning.Err() == nil {
 				n := begun.Add(1)
 				r := rand.New(rand.NewPCG(*seed, cmp.Or(*replayed, n)))
-				(&history{author: newAuthor(r, fmt.Sprint("history-", n), c.api), p: p, lines: lines}).play(ctx)
+				(&history{author: newAuthor(r, fmt.Sprint("history-", n), c.api), p: p, lines: lines, grants: grants{}}).play(ctx)
 			}
 		})
 	}
@@ -108,6 +109,7 @@ func (h *history) play(ctx context.Context) {
 		c.GetPutPlan().Id = h.tenant + plan
 		h.apply(c)
 	}
+	h.submit("Apply", object{"changes": []object{{"putTenant": object{"id": h.parent()}}}})
 	h.apply(h.change("put_tenant"), h.change("put_issuer"))
 	for i := 0; i < editsInAHistory && ctx.Err() == nil; i++ {
 		var bursts sync.WaitGroup
@@ -124,9 +126,11 @@ func (h *history) play(ctx context.Context) {
 }
 
 func (h *history) edit() {
-	switch {
+	switch grant := h.drawGrant(); {
 	case h.shut && h.chance(0.6):
 		h.open()
+	case grant != nil && h.chance(0.6):
+		h.apply(grant)
 	case h.chance(0.15):
 		if i := len(h.saved) - among(h.Rand, 1, 1, 1, 2, 3); i > 0 {
 			h.submit("Undo", object{"version": h.saved[i]})
@@ -162,18 +166,19 @@ func (h *history) apply(changes ...*v1.Change) {
 			h.shut = h.shut || kind.PutTenant.GetAnonymous()
 		}
 	}
-	h.submit("Apply", object{"changes": encoded})
+	h.submit("Apply", object{"changes": encoded}, changes...)
 }
 
 // submit sends an edit under one id until its outcome is known, and records that with the limits which the tenant then has.
-func (h *history) submit(method string, request object) {
+func (h *history) submit(method string, request object, drawn ...*v1.Change) {
 	e, began := &Event{Kind: "history-edit", Who: method, Key: h.tenant, Echo: asJSON(request)}, now()
 	e.Min, _ = request["version"].(uint64)
 	request["id"] = fmt.Sprint("h", h.p.ids.Add(1))
 	if h.p.insist(e, method, request, nil); e.Status == 200 {
-		var list struct{ Limits []definition }
-		h.p.insist(new(Event), "ListLimits", object{"tenant": h.tenant, "includePlan": true}, &list)
-		h.saved, h.limits, e.Limits = append(h.saved, e.Version), list.Limits, list.Limits
+		h.grants.enter(e.Version, drawn)
+		h.grants.undo(e.Min)
+		e.Limits = h.limitsInForce()
+		h.saved, h.limits = append(h.saved, e.Version), e.Limits
 	}
 	e.Sent = began
 	record(e)
@@ -197,6 +202,7 @@ func (h *history) drawCall(plain bool) func(*line) *Event {
 		call.Key, call.Path = among(h.Rand, call.Key, call.Key, h.keyNumber(h.key+1), h.tenant+":jwt"), among(h.Rand, "/a/b", "/a/b", "/c")
 		facts["method"], facts["ip"] = among(h.Rand, "POST", "PUT"), among(h.Rand, "203.0.113.7", "2001:db8::1")
 		facts["tag"], facts["cost"] = among(h.Rand, "", "u"), among(h.Rand, "", "3", "20")
+		facts["tokens"] = among(h.Rand, "", "5", "11")
 	}
 	bearer := call.Key
 	if issued := wall().Unix() - 3600; bearer == h.tenant+":jwt" {

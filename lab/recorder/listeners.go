@@ -56,7 +56,7 @@ func (l *line) ask(e *Event, bearer string, timeout time.Duration) *Event {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	facts := e.Values
-	headers := map[string]string{"authorization": "Bearer " + bearer, "tollgate-amount": facts["amount"], "tollgate-attr-t": facts["tag"], "tollgate-cost": facts["cost"]}
+	headers := map[string]string{"authorization": "Bearer " + bearer, "tollgate-amount": facts["amount"], "tollgate-attr-t": facts["tag"], "tollgate-cost": costHeader(facts)}
 	maps.DeleteFunc(headers, func(_, v string) bool { return v == "" })
 	var h http.Header
 	switch e.Node, e.Sent = l.Name, now(); e.Who {
@@ -85,6 +85,9 @@ func (l *line) askByStream(ctx context.Context, e *Event, bearer string) {
 	}
 	if facts["cost"] != "" {
 		call.Cost = new(number(facts["cost"]))
+	}
+	if facts["tokens"] != "" {
+		call.Meters = map[string]int64{"tokens": number(facts["tokens"])}
 	}
 	if facts["tag"] != "" {
 		call.Attrs = map[string]string{"t": facts["tag"]}
