@@ -73,7 +73,7 @@ func Identifies(name string) bool { return slices.Contains(Identity[:], name) }
 // Reserved reports whether a caller's header must not reach an upstream: it could pass for one of
 // ours, or make the upstream serve another method or path than the one that was decided.
 func Reserved(name string) bool {
-	if name == "" || name[0] < utf8.RuneSelf && strings.IndexByte("pstx", name[0]|0x20) < 0 {
+	if !mayBeginWith(name, "pstx") {
 		return false
 	}
 	folded := appendFolded(make([]byte, 0, 64), name)
@@ -93,6 +93,9 @@ func DropClaims(h http.Header) {
 
 // ClaimsAddress reports whether an upstream could take a caller's header for a proxy's word on where the call came from.
 func ClaimsAddress(name string) bool {
+	if !mayBeginWith(name, "ftx") {
+		return false
+	}
 	folded := appendFolded(make([]byte, 0, 64), name)
 	switch string(folded) {
 	case "forwarded", "x-real-ip", "x-client-ip", "true-client-ip":
@@ -105,9 +108,32 @@ func ClaimsAddress(name string) bool {
 // Tollgate_Tenant from Tollgate-Tenant, and some take any other sign for a hyphen too.
 func Fold(name string) string { return string(appendFolded(make([]byte, 0, 64), name)) }
 
+// mayBeginWith is false if a name, once folded, surely begins with none of some letters.
+func mayBeginWith(name, letters string) bool {
+	for i := 0; name != "" && i < len(letters); i++ {
+		if name[0]|0x20 == letters[i] || name[0] >= utf8.RuneSelf {
+			return true
+		}
+	}
+	return false
+}
+
+// isFolded has the bytes that Fold leaves alone.
+var isFolded = func() (is [256]bool) {
+	for _, c := range "abcdefghijklmnopqrstuvwxyz0123456789-" {
+		is[c] = true
+	}
+	return is
+}()
+
 func appendFolded(b []byte, name string) []byte {
-	for _, r := range name {
-		if 'a' <= r && r <= 'z' || r == '-' { // as nearly all are
+	same := 0
+	for same < len(name) && isFolded[name[same]] { // in HTTP/2, that is nearly always all of it
+		same++
+	}
+	b = append(b, name[:same]...)
+	for _, r := range name[same:] {
+		if 'a' <= r && r <= 'z' || r == '-' {
 			b = append(b, byte(r))
 		} else if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			b = utf8.AppendRune(b, unicode.ToLower(r))

@@ -9,9 +9,12 @@ import (
 	authv3 "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate/tollgate/api/batch"
+	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front/gather"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/gate/gatetest"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // encode fills in the fields beside ours too, so that a wrong number would show.
@@ -99,5 +102,14 @@ func BenchmarkRead(b *testing.B) {
 	c, r, notes := newCodec(new(request.Trust)), new(request.Request), []byte(nil)
 	for b.Loop() {
 		notes = c.Read(msg, r, notes[:0])
+	}
+}
+
+func BenchmarkEncode(b *testing.B) {
+	c, a := newCodec(new(request.Trust)), new(gate.Answer)
+	a.Reason, a.Version, a.Tenant, a.At.Wall = policy.Allowed, 1234567, "acme-4711", 1_800_000_000e9
+	a.Windows = []batch.Window{{Name: []byte("api"), Start: 1_800_000_000, Seconds: 1, Limit: 1000, Remaining: 873}}
+	for b.Loop() {
+		c.Encode(a, nil)
 	}
 }

@@ -1,8 +1,10 @@
 package envoy
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
+	"strings"
+	"unsafe"
 
 	corev3 "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	"google.golang.org/grpc/codes"
@@ -49,10 +51,10 @@ func mustBeRemoved(name []byte, keyHeader string) bool {
 	if string(name) == "authorization" { // which is often the only one
 		return false
 	}
-	isIt := func(ours string) bool { return bytes.EqualFold(name, []byte(ours)) }
-	hasSign := slices.ContainsFunc(name, func(c byte) bool { return signs[c] })
-	isLookalike := len(name) == len(keyHeader) && reply.IsLookalike(string(name), keyHeader) // the length spares most names a copy
-	return isLookalike || reply.Reserved(string(name)) && !slices.ContainsFunc(reply.Identity[:], isIt) || hasSign && reply.ClaimsAddress(string(name))
+	text := unsafe.String(unsafe.SliceData(name), len(name))
+	isIt := func(ours string) bool { return strings.EqualFold(text, ours) }
+	return reply.IsLookalike(text, keyHeader) || reply.Reserved(text) && !slices.ContainsFunc(reply.Identity[:], isIt) ||
+		reply.ClaimsAddress(text) && slices.ContainsFunc(name, func(c byte) bool { return signs[c] })
 }
 
 // Encode returns bytes that are good until r is used again.
@@ -132,23 +134,32 @@ func (r *response) option(field byte, name string, value, action []byte) {
 
 // appendName adds the name of one of our headers, in lower case.
 func appendName(b []byte, field byte, name string) []byte {
-	b = appendField(b, field, name)
-	for i := len(b) - len(name); i < len(b); i++ {
-		b[i] |= 0x20 // which leaves a hyphen as it is
+	const lower = 0x2020202020202020 // which leaves a hyphen as it is
+	b = appendLength(b, field, len(name))
+	for ; len(name) >= 8; name = name[8:] {
+		b = binary.LittleEndian.AppendUint64(b, binary.LittleEndian.Uint64([]byte(name[:8]))|lower)
+	}
+	for i := range len(name) {
+		b = append(b, name[i]|lower&0xff)
 	}
 	return b
 }
 
 // Every field here has a tag of one byte.
 
-func fieldSize(length int) int { return 1 + protowire.SizeBytes(length) }
+func fieldSize(length int) int {
+	if length < 0x80 { // as nearly all are
+		return 2 + length
+	}
+	return 1 + protowire.SizeBytes(length)
+}
 
 func appendNumber(b []byte, field byte, n uint64) []byte {
 	return protowire.AppendVarint(append(b, field<<3|byte(protowire.VarintType)), n)
 }
 
 func appendLength(b []byte, field byte, length int) []byte {
-	return protowire.AppendVarint(append(b, field<<3|byte(protowire.BytesType)), uint64(length))
+	return binary.AppendUvarint(append(b, field<<3|byte(protowire.BytesType)), uint64(length))
 }
 
 func appendField[T string | []byte](b []byte, field byte, value T) []byte {
