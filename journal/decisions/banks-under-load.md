@@ -48,7 +48,7 @@ Then 0192f5ba, which has neither, and 303999d1, which has both, ran in turn on `
 | 0192f5ba | 94.4, 99.0, 98.9 | 1,396, 9, 1 | 130, 222, 246 | late, 34, 17 | 28, 2, 58 |
 | 303999d1 | 99.1, 98.5, 93.7 | 2, 25, 1,302 | 232, 226, 197 | 23, 17, 31 | 3, 38, 247 |
 
-So **a cold start can still swamp a bank,** and three runs do not show that it does so less often. The bad run of 303999d1 was over in 7 s, and the host was taking much of the machine. Next, a bank's hello should leave from a goroutine that neither waits for the node's lock nor answers calls.
+So **a cold start can still swamp a bank,** and three runs do not show that it does so less often. The bad run of 303999d1 was over in 7 s, and the host was taking much of the machine. [Two more causes](banks-messages.md#what-we-changed) have been mended since.
 
 ## Tuning for CPU
 
@@ -73,7 +73,4 @@ The losses add up, and the bar is 99.9, so most of the saving on `real` was not 
 Sending inside regions takes 7.3% of all CPU, or about 50 µs a message on this virtual machine. Of the busiest region's messages at 0.3 of the size, 63% were hops and their receipts, 21% flushes and their answers, and most others recalls.
 Six hops in ten are calls away from home, of tenants on 25 a second, whose region has a unit or two. No float can spare those.
 
-Both ends could read the lane in their own turns, and so wake nobody. We estimate that to save 3% of all CPU, and to add 1 to 2.5 ms to the calls that hop. They are over 0.1% of calls and so set the p99.9, and we have not built it.
-
-The tail of `plans` is not traced. In a run at a quarter of the size, 1.2% of calls hopped and 0.045% were held at a window's edge, for up to 50 ms. Those alone use up half of the thousandth.
-Our guess for the rest is that a gate runs on one processor, where a beat's slices keep the lane's reader from seeing a hop. Slices let go of the lock, and not of the processor.
+[A later page](banks-messages.md) traces the tail, and has what came of reading lanes in turns.
