@@ -10,7 +10,11 @@ type Glimpse struct {
 }
 
 // SkipCall is like NextCall, but reads less. It does not find every fault that NextCall would.
+// It takes a call that begins with its id, its key and a method for one to be decided, and reads no further.
 func SkipCall(msg []byte, g *Glimpse) (rest []byte, err error) {
+	if size := g.readStart(msg); size > 0 {
+		return msg[size:], nil
+	}
 	b, rest, err := nextRecord(msg)
 	if len(b) > MaxCall {
 		return nil, ErrTooLarge
@@ -36,4 +40,49 @@ func SkipCall(msg []byte, g *Glimpse) (rest []byte, err error) {
 		}
 	}
 	return rest, err
+}
+
+// readStart returns the size of the first call, or zero unless that has under 16 KiB and begins as SkipCall says, with a key of under 128 bytes.
+func (g *Glimpse) readStart(msg []byte) (size int) {
+	const longestHead = 3 + 1 + 8 + 2 // up to the key, with an id of up to 56 bits
+	if len(msg) < longestHead || uint64(msg[0]) != 1<<3|delimited {
+		return 0
+	}
+	at, size := 2, int(msg[1])
+	if size >= 0x80 {
+		at, size = 3, size&0x7f+int(int8(msg[2]))<<7
+	}
+	if size += at; size > len(msg) || uint64(msg[at]) != 1<<3|varint {
+		return 0
+	}
+	var id uint64
+	for shift, more := 0, true; more; shift += 7 {
+		if at++; shift == 56 {
+			return 0
+		}
+		id, more = id|uint64(msg[at]&0x7f)<<shift, msg[at] >= 0x80
+	}
+	key := at + 3
+	method := key + int(int8(msg[key-1]))
+	if uint64(msg[key-2]) != 2<<3|delimited || method <= key || method >= size || uint64(msg[method]) != 3<<3|delimited {
+		return 0
+	}
+	*g = Glimpse{ID: id, Key: msg[key:method]}
+	return size
+}
+
+// A Form is an answer that is encoded once, and given to many calls.
+type Form struct{ fields []byte }
+
+// FormOf returns the form of an answer, whatever its ID.
+func FormOf(a Answer) Form {
+	a.ID = 0
+	fields, _, _ := nextRecord(AppendAnswer(nil, &a)) // it has just been made
+	return Form{fields}
+}
+
+// Append is AppendAnswer for the call with an id.
+func (f Form) Append(msg []byte, id uint64) []byte {
+	msg, answer := begin(msg, 1)
+	return end(append(appendUint(msg, 1, id), f.fields...), answer)
 }

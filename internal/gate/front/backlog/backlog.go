@@ -1,7 +1,7 @@
 // Package backlog applies package overload to a listener of HTTP/1, which differs from a stream in two ways.
 //
 // Its queue is the kernel's list of ready connections, which does not say how long anything has been in it.
-// So a marker is sent through the queue, and timed (marker.go).
+// So a marker is sent through the queue, and timed (overload.Marker).
 //
 // And a refusal costs nearly as much as a decision, since most of either is the write. To refuse all of the excess at
 // once would leave no time for deciding. But a connection asks nothing more until it is answered. So refusals get
@@ -47,7 +47,7 @@ const (
 type Backlog struct {
 	laps  int
 	began time.Time
-	marker
+	*overload.Marker
 	pressed atomic.Bool
 
 	mu      sync.Mutex // guards the rest, and is taken only under pressure
@@ -65,6 +65,7 @@ type Backlog struct {
 func New(laps int) *Backlog {
 	return &Backlog{
 		laps:    laps,
+		Marker:  overload.NewMarker(),
 		began:   time.Now().Add(-time.Second), // so that no time is zero
 		shedder: overload.Shedder{Tenants: overload.NewTenants(), RefusalsPerDecision: 1},
 	}

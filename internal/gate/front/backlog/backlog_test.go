@@ -187,21 +187,3 @@ func TestATenantThatIsAloneWaitsAsLongAsAnybody(t *testing.T) {
 		}
 	})
 }
-
-func TestAProbeTimesTheWaitForATurn(t *testing.T) {
-	b, turn := New(1), make(chan struct{})
-	p, err := b.NewProbe(func() { <-turn })
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer p.Close()
-	for range probeEvery {
-		p.Count()
-	}
-	if time.Sleep(2 * overdue); !b.Pressed() {
-		t.Errorf("the marker has waited only %v", b.Waited())
-	}
-	for turn <- struct{}{}; b.Waited() > 0; {
-		time.Sleep(time.Millisecond)
-	}
-}

@@ -18,8 +18,8 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
-// refusalsPerDecision is low because a refusal still has to be read from the socket and written to it.
-const refusalsPerDecision = 2
+// refusalsPerDecision cost about the same. Most of a refusal is reading it from the socket and writing it back.
+const refusalsPerDecision = 12
 
 // A Codec reads a dialect's calls and writes its answers, for one goroutine at a time.
 type Codec interface {
@@ -70,6 +70,7 @@ type desk struct {
 
 	refusal gate.Answer
 	refused []byte // the answer to a call that is shed, which is always the same
+	shed    int    // calls of this run, which have yet to be counted
 }
 
 // An exchange is one call and its answer.
@@ -110,19 +111,19 @@ func (r *Reader[Ticket]) Begin(waited time.Duration) {
 
 // Add is lent a call until End.
 func (r *Reader[Ticket]) Add(t Ticket, msg []byte) {
-	d := r.desk
-	if d.exchanges[len(r.tickets)] == nil {
-		d.exchanges[len(r.tickets)] = r.port.exchanges.Get().(*exchange)
-	}
-	x := d.exchanges[len(r.tickets)]
 	if r.pressed {
 		// Reading a run and answering it cost more than one decision, so to shed a call that came alone would gain nothing.
-		if !r.spare && r.shedder.Sheds(d.codec.Credential(msg)) {
+		if !r.spare && r.shedder.Sheds(r.credential(msg)) {
 			r.shed(t)
 			return
 		}
 		r.spare = false
 	}
+	d := r.desk
+	if d.exchanges[len(r.tickets)] == nil {
+		d.exchanges[len(r.tickets)] = r.port.exchanges.Get().(*exchange)
+	}
+	x := d.exchanges[len(r.tickets)]
 	if r.read(x, msg); x.request.Fault != nil {
 		r.port.gate.Refuse(policy.BadRequest, x.request.Fault, &x.Answer)
 		r.line.Answer(t, d.codec.Encode(&x.Answer, x.notes))
@@ -143,6 +144,10 @@ func (r *Reader[Ticket]) End() {
 		r.party = nil
 		r.port.gate.Borrow(&p.needs, p.answered)
 	}
+	if d := r.desk; d.shed > 0 {
+		r.port.gate.CountShed(d.shed, &d.refusal)
+		d.shed = 0
+	}
 	r.port.desks.Put(r.desk)
 	r.desk = nil
 }
@@ -153,10 +158,17 @@ func (r *Reader[Ticket]) read(x *exchange, msg []byte) {
 	x.Call.Places = r.port.places
 }
 
+func (r *Reader[Ticket]) credential(msg []byte) []byte {
+	if !r.shedder.WantsCredential() {
+		return nil
+	}
+	return r.desk.codec.Credential(msg)
+}
+
 func (r *Reader[Ticket]) shed(t Ticket) {
 	d := r.desk
-	r.port.gate.Refuse(policy.Overloaded, nil, &d.refusal)
-	if d.refused == nil {
+	if d.shed++; d.refused == nil {
+		d.refusal.Overrule(policy.Overloaded, nil)
 		d.refused = bytes.Clone(d.codec.Encode(&d.refusal, nil))
 	}
 	r.line.Answer(t, d.refused)

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/gate/front/backlog"
+	"github.com/tollgate/tollgate/internal/gate/front/overload"
 	"github.com/tollgate/tollgate/internal/sys/procs"
 )
 
@@ -40,7 +41,7 @@ type Server struct {
 	scratches sync.Pool
 	turns     chan struct{} // for goroutines
 	backlog   *backlog.Backlog
-	probe     *backlog.Probe // for goroutines
+	probe     *overload.Probe // for goroutines
 
 	mu     sync.RWMutex
 	conns  map[int32]*conn

@@ -1,16 +1,15 @@
 // Package overload chooses the calls that a gate refuses when it is offered more than it can decide.
 //
-// A queue is bounded by time. Once calls have been waiting for a while, one that has waited too long is refused before it is
-// decoded, which makes room for the rest. A tenant that sends a large part of all calls may wait less than the others.
+// A queue is bounded by time. Once calls have been waiting too long for a while, it decides only as many as keep the wait short
+// (laps.go), and refuses the rest before they are decoded. A tenant that sends a large part of all calls may wait less than the others.
 // So if refusing its flood is enough, the queue never grows long enough to cost anybody else a call.
 //
-// A burst or a stall is not overload. As in CoDel, only a queue that will not go away is.
+// A burst or a stall is not overload. As in CoDel, only a queue that will not go away is, or one that grows on all cores.
 // journal/decisions/shedding.md has the figures.
 package overload
 
 import (
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/policy"
@@ -42,7 +41,8 @@ const (
 	// longestStep is the most that the time between two of a listener's turns counts for, so that a stall is not taken for a standing queue.
 	longestStep = 10 * time.Millisecond
 	// sampleEvery is the mean number of calls for each that is counted towards its tenant's rank.
-	sampleEvery = 8
+	// While some are shed, they go by several times as fast.
+	sampleEvery, sampleEveryWhileShedding = 8, 32
 	// keptForOrdinary is how many of the decisions that refusals have earned only an ordinary call may take.
 	keptForOrdinary = 32
 )
@@ -63,10 +63,13 @@ type Shedder struct {
 	began    time.Duration        // the last turn under pressure, on the listener's workClock
 	lastTurn time.Duration        // the same, on the real clock
 	stood    [ranks]time.Duration // for how long waits have been too long
-	late     [ranks]bool          // this turn's calls are to be shed
-	busiest  *busiest             // as this turn began
-	earned   int                  // refusals that no decision has followed
-	unranked int                  // calls until the next sample
+	lap      lap
+	late     [ranks]bool // this turn's calls are to be shed, once the lap's allowance is used
+	busiest  *busiest    // as this turn began
+	earned   int         // refusals that no decision has followed
+	decided  int         // since this turn began
+	recent   [32]uint32  // the numbers of some tenants that were lately decided
+	unranked int         // calls until the next sample
 }
 
 // Begin starts a turn, whose calls have waited so long. If it returns false, the turn needs neither Sheds nor Learn.
@@ -76,22 +79,26 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 		s.stood, s.earned = [ranks]time.Duration{}, 0
 		return false
 	}
-	worked := s.Tenants.work.advance(now)
+	worked, isSwamped := s.Tenants.work.advance(waited, now, s.decided)
 	step := worked - s.began
-	if s.began = worked; calm {
-		step = min(step, longestStep)
+	if s.began, s.decided = worked, 0; calm {
+		step, s.lap = min(step, longestStep), lap{}
 	}
 	// The workClock leaves out a silence as it does a stall. But no call has waited through a silence.
 	silence := max(now-s.lastTurn-step-max(waited, 0), 0)
 	s.lastTurn, s.busiest = now, s.Tenants.busiest.Load()
+	s.lap.advance(waited, now)
 	for r, longest := range patience {
 		s.stood[r] = max(s.stood[r]-silence, 0)
-		if waited > longest {
+		if waited > longest || s.lap.hasRefused(rank(r)) {
 			s.stood[r] += step
 		} else {
-			s.stood[r] = max(min(s.stood[r], longestStood)-step, 0) // shedding keeps waits near the bound, so one short wait does not end it
+			s.stood[r] = max(min(s.stood[r], longestStood)-step, 0) // one short wait does not end it
 		}
-		s.late[r] = waited > longest && s.stood[r] > standing
+		if isSwamped && waited > longest {
+			s.stood[r] = max(s.stood[r], standing+longestStep)
+		}
+		s.late[r] = s.lap.longestWait > aim[r]/2 && s.stood[r] > standing
 	}
 	if s.stood[flooding] > widenAfter {
 		procs.Widen()
@@ -102,23 +109,37 @@ func (s *Shedder) Begin(waited, now time.Duration) (pressed bool) {
 	return true
 }
 
+// WantsCredential reports whether the next call of Sheds will look at the credential. To find one is most of a refusal's cost.
+func (s *Shedder) WantsCredential() bool { return s.unranked == 0 || len(*s.busiest) > 0 }
+
 // Sheds reports whether to refuse a call. Its credential may be in any form, such as a whole Authorization header,
 // as long as Learn is given the same.
 func (s *Shedder) Sheds(credential []byte) bool {
 	if s.unranked--; s.unranked < 0 {
-		s.unranked = rand.IntN(2*sampleEvery - 1) // a fixed stride could keep missing a tenant
-		s.Tenants.sample(s.Tenants.of(credential))
+		s.sample(credential)
 	}
 	r, price := s.rankOf(credential), s.RefusalsPerDecision
 	if r != ordinary {
 		price *= keptForOrdinary
 	}
-	if s.late[r] && s.earned < price {
+	if s.late[r] && s.lap.left[r] <= 0 && s.earned < price {
 		s.earned++
+		s.lap.refused[r] = true
 		return true
 	}
 	s.earned = max(s.earned-s.RefusalsPerDecision, 0)
+	s.lap.count(r)
+	s.decided++
 	return false
+}
+
+func (s *Shedder) sample(credential []byte) {
+	every := sampleEvery
+	if s.lap.refusedBefore != [ranks]bool{} {
+		every = sampleEveryWhileShedding
+	}
+	s.unranked = rand.IntN(2*every - 1) // a fixed stride could keep missing a tenant
+	s.Tenants.sample(s.Tenants.of(credential))
 }
 
 // IsBusy reports whether a call's tenant sends a large part of all calls.
@@ -134,13 +155,15 @@ func (s *Shedder) rankOf(credential []byte) rank {
 }
 
 // Learn notes whose credential a call that was decided had.
-func (s *Shedder) Learn(credential []byte, v *policy.Verdict) { s.Tenants.learn(credential, v) }
-
-// A workClock runs while any of a listener's queues is taking turns under pressure. So it leaves out a stall,
-// but not the time that one connection waits while hundreds of others have their turns.
-type workClock struct{ lastTurn, worked atomic.Int64 }
-
-func (c *workClock) advance(now time.Duration) (worked time.Duration) {
-	gap := now - time.Duration(c.lastTurn.Swap(int64(now)))
-	return time.Duration(c.worked.Add(int64(min(max(gap, 0), longestStep))))
+// While nobody stands out, it passes over a tenant that has not just called, which would cost a tenth of the decision for nothing.
+func (s *Shedder) Learn(credential []byte, v *policy.Verdict) {
+	number := v.TenantNumber
+	if v.Tenant == "" {
+		number = 0
+	}
+	slot := &s.recent[number%uint32(len(s.recent))]
+	if *slot == number || s.busiest == nil || len(*s.busiest) > 0 {
+		s.Tenants.learn(credential, v)
+	}
+	*slot = number
 }

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tollgate/tollgate/internal/gate/front/backlog"
+	"github.com/tollgate/tollgate/internal/gate/front/overload"
 )
 
 // acceptsPerTurn is well under the number of strangers' connections that a port keeps. The rest of a burst
@@ -25,7 +25,7 @@ type Server struct {
 	port   *Port
 	tls    *tls.Config
 	lender *lender
-	probe  *backlog.Probe
+	probe  *overload.Probe
 
 	stopping atomic.Bool
 	mu       sync.Mutex // guards the rest

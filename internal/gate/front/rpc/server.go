@@ -10,11 +10,14 @@
 package rpc
 
 import (
+	"net"
+
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tollgate/tollgate/internal/gate/front/accept"
+	"github.com/tollgate/tollgate/internal/gate/front/overload"
 	"github.com/tollgate/tollgate/internal/sys/procs"
 	"github.com/tollgate/tollgate/internal/wire/handshake"
 )
@@ -84,6 +87,7 @@ type Server struct {
 	places    *semaphore.Weighted
 	room      *semaphore.Weighted
 	strangers handshake.Limiter
+	probe     *overload.Probe // set by Serve
 	// turns holds a value for each reader that is opening calls. Others wait here and not in the runtime's
 	// queues, so that the rest of the process is not queued behind thousands of connections.
 	turns chan struct{}
@@ -98,4 +102,13 @@ func New(methods map[string]Method) *Server {
 	s.turns = make(chan struct{}, procs.Most())
 	s.Loop = accept.New(s.serve)
 	return s
+}
+
+// Serve returns once the listener has failed or been shut down, and its connections have ended.
+func (s *Server) Serve(l net.Listener) (err error) {
+	if s.probe, err = overload.NewMarker().NewProbe(func() {}); err != nil {
+		return err
+	}
+	defer s.probe.Close()
+	return s.Loop.Serve(l)
 }

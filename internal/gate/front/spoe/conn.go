@@ -64,7 +64,7 @@ func (c *conn) serve() {
 		return
 	}
 	c.calls, c.used = gather.NewReader(c.port, c), c.gate.Now().Mono
-	c.arrivals = overload.ArrivalsAt(c.socket)
+	c.arrivals = overload.ArrivalsAt(c.socket, c.probe)
 	switch err := c.read(); err {
 	case nil:
 		c.disconnect(normal, "use another connection")

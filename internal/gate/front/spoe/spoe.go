@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate/tollgate/internal/gate/front/accept"
 	"github.com/tollgate/tollgate/internal/gate/front/gather"
 	"github.com/tollgate/tollgate/internal/gate/front/health"
+	"github.com/tollgate/tollgate/internal/gate/front/overload"
 	"github.com/tollgate/tollgate/internal/gate/front/request"
 	"github.com/tollgate/tollgate/internal/wire/handshake"
 )
@@ -25,6 +26,7 @@ type Server struct {
 	port      *gather.Port
 	readiness *health.Readiness
 	strangers handshake.Limiter
+	probe     *overload.Probe // set by Serve
 }
 
 // New returns a gate's server.
@@ -32,4 +34,13 @@ func New(g *gate.Gate, trust request.Trust, readiness *health.Readiness) *Server
 	s := &Server{gate: g, readiness: readiness, port: gather.NewPort(g, places, func() gather.Codec { return newCodec(&trust) })}
 	s.Loop = accept.New(func(peer, socket net.Conn) { (&conn{Server: s, peer: peer, socket: socket}).serve() })
 	return s
+}
+
+// Serve returns once the listener has failed or been shut down, and its connections have ended.
+func (s *Server) Serve(l net.Listener) (err error) {
+	if s.probe, err = overload.NewMarker().NewProbe(func() {}); err != nil {
+		return err
+	}
+	defer s.probe.Close()
+	return s.Loop.Serve(l)
 }

@@ -1,30 +1,51 @@
 package stream
 
 import (
+	"sync"
+
 	"github.com/tollgate/tollgate/api/batch"
+	"github.com/tollgate/tollgate/internal/gate"
 	"github.com/tollgate/tollgate/internal/gate/front/overload"
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
 const (
-	refusalsPerDecision = 5    // which cost about the same
+	refusalsPerDecision = 14   // which cost about the same
 	maxShed             = 1024 // calls, between two readings of the clock
 )
 
-// shed refuses the first of some calls, if the shedder says to, without decoding it. It uses c for the answer.
-// It leaves alone a call that is malformed, or is not a check.
-func (d *scratch) shed(c *check, calls []byte) (rest []byte, refused bool) {
+var overloaded = sync.OnceValue(func() batch.Form {
+	var a gate.Answer
+	var public batch.Answer
+	a.Overrule(policy.Overloaded, nil)
+	a.Public(&public)
+	return batch.FormOf(public)
+})
+
+// shed refuses calls without decoding them, up to so many and for as long as the shedder says to. It returns the rest, and how many it refused.
+// It stops at a call that is malformed, or is not a check.
+func (d *scratch) shed(calls []byte, most int) (rest []byte, refused int) {
 	var call batch.Glimpse
-	rest, err := batch.SkipCall(calls, &call)
-	caller := overload.Call{Key: call.Key, BadCredential: call.BadCredential, HasToken: call.HasToken, HasHost: call.HasHost}
-	if err != nil || call.Action != batch.Decide || !d.shedder.Sheds(caller.Credential()) {
-		return calls, false
+	for form := overloaded(); refused < most && len(calls) > 0; refused++ {
+		rest, err := batch.SkipCall(calls, &call)
+		caller := overload.Call{Key: call.Key, BadCredential: call.BadCredential, HasToken: call.HasToken, HasHost: call.HasHost}
+		if err != nil || call.Action != batch.Decide || !d.shedder.Sheds(caller.Credential()) {
+			break
+		}
+		calls, d.out = rest, form.Append(d.out, call.ID)
 	}
-	d.gate.Refuse(policy.Overloaded, nil, &c.Answer)
-	if d.overloaded.Reason != batch.Overloaded {
-		c.Answer.Public(&d.overloaded)
+	if refused > 0 {
+		d.gate.CountShed(refused, &d.overloaded)
 	}
-	d.overloaded.ID = call.ID
-	d.out = batch.AppendAnswer(d.out, &d.overloaded)
-	return rest, true
+	return calls, refused
+}
+
+// takeShedder lends the reader or a worker a shedder, under the stream's lock. Each outlasts its user, since a queue that is shed is often empty.
+func (st *stream) takeShedder() (s *overload.Shedder) {
+	last := len(st.shedders) - 1
+	if last < 0 {
+		return &overload.Shedder{Tenants: st.tenants, RefusalsPerDecision: refusalsPerDecision}
+	}
+	s, st.shedders = st.shedders[last], st.shedders[:last]
+	return s
 }

@@ -23,8 +23,8 @@ func TestAProbeIsNotShedWithAFloodThatResemblesIt(t *testing.T) {
 		d := &scratch{stream: &stream{service: &service{gate: g}}, shedder: shedder}
 		isShed := func(call batch.Call) bool {
 			call.Method, call.URI = []byte("GET"), []byte("/")
-			_, refused := d.shed(new(check), batch.AppendCall(nil, &call))
-			return refused
+			_, refused := d.shed(batch.AppendCall(nil, &call), 1)
+			return refused > 0
 		}
 		shedder.Learn(flood.Key, &policy.Verdict{Reason: policy.KeyUnknown})
 		shedder.Learn(probe.Key, &policy.Verdict{Reason: policy.KeyUnknown})
