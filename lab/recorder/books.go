@@ -26,22 +26,24 @@ type definition struct {
 	Scope, Meter                        string    `json:",omitempty"`
 	Methods                             []string  `json:",omitempty"`
 	Shadow, CalendarMonth, CostFromCall bool      `json:",omitempty"`
-	Forever, CostFromAnswer             bool      `json:",omitempty"`
+	HoldSeconds                         int64     `json:",omitempty"`
+	FreeOn                              []string  `json:",omitempty"`
+	Forever, CostFromAnswer, Open       bool      `json:",omitempty"`
 	Envoy                               *struct{} `json:",omitempty"` // such a limit meets no key's calls
 }
 
 // A count outlives every edit that keeps these.
 type count struct {
-	name, per      string
-	length         int64
-	bucket, global bool
+	name, per            string
+	length               int64
+	bucket, global, open bool
 }
 
 func (t definition) count() count {
 	if t.Forever {
 		t.WindowSeconds = forever
 	}
-	return count{t.Name, t.Per, cmp.Or(t.WindowSeconds, month), t.Burst > 0, t.isGlobal()}
+	return count{t.Name, t.Per, cmp.Or(t.WindowSeconds, month), t.Burst > 0, t.isGlobal(), t.Open}
 }
 
 func (t definition) isGlobal() bool { return t.Scope == "global" }
@@ -71,7 +73,7 @@ func (n count) lead() int64 {
 }
 
 // lasts reports whether a limit is a window that is long enough for every unit to reach its caller.
-func (t definition) lasts() bool { return t.Burst == 0 && t.count().length > 10 }
+func (t definition) lasts() bool { return t.Burst == 0 && !t.Open && t.count().length > 10 }
 
 func (t definition) namedIn(e *Event) bool { _, named := e.Named[t.Name]; return named }
 
@@ -94,7 +96,7 @@ func (t definition) costOf(e *Event) int64 {
 }
 
 func (t definition) subjectOf(e *Event) string {
-	if t.Per == "" {
+	if t.Per == "" && !t.Open {
 		return ""
 	}
 	where := regionOf(e.Node)
@@ -183,6 +185,10 @@ func (c *checker) judgeHistories() {
 		}
 		c.judgeSameAnswers(saved, calls[tenant])
 		for _, b := range keepBooks(saved, calls[tenant]) {
+			if b.open {
+				c.judgeOpenCalls(b)
+				continue
+			}
 			if c.judgeShutOut(b); b.bucket {
 				c.judgeEmptyBuckets(b)
 				c.judgeSpans(b)

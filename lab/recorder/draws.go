@@ -40,7 +40,7 @@ const (
 )
 
 // Redrawing one of these makes another limit, which counts from zero, so a revision seldom does.
-var identifying = []string{"Limit.name", "Limit.window_seconds", "Limit.calendar_month", "Limit.burst", "Limit.per", "Limit.scope", "Limit.forever"}
+var identifying = []string{"Limit.name", "Limit.window_seconds", "Limit.calendar_month", "Limit.burst", "Limit.per", "Limit.scope", "Limit.open", "Limit.forever"}
 
 func among[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
@@ -84,25 +84,29 @@ func newAuthor(r *rand.Rand, tenant, api string) *author {
 
 		"Limit.tenant": {1, family}, "LimitRef.tenant": {1, family},
 		"Limit.name": {1, name}, "LimitRef.name": {1, name},
-		"Limit.limit":          {0.98, of(uint64(4), uint64(60), uint64(150), uint64(400), uint64(400), uint64(900), uint64(1500), uint64(2500))},
-		"Limit.window_seconds": {1, of(uint32(1), uint32(5), uint32(30), uint32(120), uint32(1800), uint32(3600), uint32(86400), uint32(86400))},
-		"Limit.calendar_month": {0.15, yes},
-		"Limit.burst":          {0.15, of(uint64(20), uint64(100), uint64(400))},
-		"Limit.key":            {0.05, key},
-		"Limit.method":         {0.08, of("POST")},
-		"Limit.methods":        {0.08, of("POST", "PUT")},
-		"Limit.path_prefix":    {0.08, of("/a")},
-		"Limit.path":           {0.08, of("/a/*", "/a/**")},
-		"Limit.cost":           {0.2, of(uint32(1), uint32(2), uint32(7))},
-		"Limit.cost_from_call": {0.12, yes},
-		"Limit.meter":          {0.12, of("tokens")},
-		"Limit.forever":        {0.2, yes},
-		"Limit.shadow":         {0.35, yes},
-		"Limit.wait_ms":        {0.35, of(uint32(100), uint32(800), uint32(1000))},
-		"Limit.per":            {0.12, of("key", "ip", "attr:t")},
-		"Limit.scope":          {0.01, of("region", "global")},
-		"Limit.plan":           {0.01, plan},
-		"Limit.notify":         {0.05, of(uint32(80))},
+		"Limit.limit":            {0.98, of(uint64(4), uint64(60), uint64(150), uint64(400), uint64(400), uint64(900), uint64(1500), uint64(2500))},
+		"Limit.window_seconds":   {1, of(uint32(1), uint32(5), uint32(30), uint32(120), uint32(1800), uint32(3600), uint32(86400), uint32(86400))},
+		"Limit.calendar_month":   {0.15, yes},
+		"Limit.burst":            {0.15, of(uint64(20), uint64(100), uint64(400))},
+		"Limit.key":              {0.05, key},
+		"Limit.method":           {0.08, of("POST")},
+		"Limit.methods":          {0.08, of("POST", "PUT")},
+		"Limit.path_prefix":      {0.08, of("/a")},
+		"Limit.path":             {0.08, of("/a/*", "/a/**")},
+		"Limit.cost":             {0.2, of(uint32(1), uint32(2), uint32(7))},
+		"Limit.cost_from_call":   {0.12, yes},
+		"Limit.meter":            {0.12, of("tokens")},
+		"Limit.forever":          {0.2, yes},
+		"Limit.cost_from_answer": {0.1, yes},
+		"Limit.free_on":          {0.1, of("5xx", "404")},
+		"Limit.open":             {0.06, yes},
+		"Limit.hold_seconds":     {0.5, of(uint32(1), uint32(longestHold/second))},
+		"Limit.shadow":           {0.35, yes},
+		"Limit.wait_ms":          {0.35, of(uint32(100), uint32(800), uint32(1000))},
+		"Limit.per":              {0.12, of("key", "ip", "attr:t")},
+		"Limit.scope":            {0.01, of("region", "global")},
+		"Limit.plan":             {0.01, plan},
+		"Limit.notify":           {0.05, of(uint32(80))},
 		"Limit.envoy": {0.02, of(
 			&v1.EnvoyDescriptor{Entries: []*v1.EnvoyEntry{{Key: "path", Value: "/a/*", Shared: true, Order: 1}}, Name: "paths", Replaces: []string{"all"}, QuotaMode: true},
 			&v1.EnvoyDescriptor{Entries: []*v1.EnvoyEntry{{Key: "path"}}, Kind: "unlimited"},
@@ -236,6 +240,7 @@ func (a *author) reconcile(message proto.Message) {
 		if m.Methods != nil {
 			m.Method = ""
 		}
+		reconcileHolds(m)
 	case *v1.Plan:
 		m.Limits = slices.CompactFunc(m.Limits, func(a, b *v1.Limit) bool { return a.Name == b.Name })
 		for _, l := range m.Limits {

@@ -172,7 +172,7 @@ func (c *checker) judgeShutOut(b *book) {
 		if !stated {
 			continue
 		}
-		right := e.Reason == "limit_reached"
+		right := e.Reason == "limit_reached" || b.mayBeHeld(e)
 		if !right && lost > 0 {
 			right = b.mostSpent(slices.Concat(b.allowed, b.unsure), start, e.Got)+lost+e.units > cmp.Or(e.terms.Burst, e.terms.Limit)
 		}

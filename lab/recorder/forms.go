@@ -20,7 +20,7 @@ var answerForms = map[int]struct {
 	400: {"deny", []string{"bad_request"}},
 	401: {"deny", []string{"key_unknown", "key_revoked", "key_expired", "session_invalid", "version_lost"}},
 	403: {"deny", []string{"rule", "no_rule", "tenant_suspended"}},
-	429: {"limit", []string{"limit_reached", "share_empty"}},
+	429: {"limit", []string{"limit_reached", "share_empty", "too_many_open"}},
 	503: {"retry", []string{"stale", "version_ahead", "session_ahead", "quota_unavailable", "overloaded"}},
 }
 
