@@ -278,7 +278,7 @@ func (b *bank) heir() (heir *backup) {
 func (b *bank) handOver() (more bool) {
 	heir := b.heir()
 	isDue := heir != nil && (b.retires || (b.self.Keeper || b.stepsDown) && !heir.Keeper)
-	if !b.setQuiet(isDue) || !isDue {
+	if !b.setQuiet(isDue) || !isDue || b.hasPermits {
 		return false
 	}
 	if b.closing == closed {

@@ -44,6 +44,7 @@ type bank struct {
 	trade       // mail.go
 	reserves    // reserve.go
 	counting    // subjects.go
+	allowing    // allowances.go
 	reporting   // reports.go
 	working     // work.go
 	gathering   // carried.go
@@ -67,6 +68,7 @@ type guest struct {
 
 	sales   queue[sale] // that it has yet to confirm
 	transit *bankTransit
+	permit  permitting
 	vacating
 	shortening
 
@@ -86,9 +88,14 @@ func newBank(n *Node, v *vault, post *book.Post) *bank {
 		vault: v, host: (*loopback)(n), stats: &n.stats, broken: n.broken, book: n.book, self: n.self, region: n.region, line: post.Line, tenure: post.Tenure,
 		tolerance: n.purse.tolerance, generation: 1, began: n.awake, awake: n.awake,
 	}
+	if b.allowAbove = n.allowAbove; v.hasPermits && v.sellsUntil-1 > v.lastCrash() {
+		v.noteCrash(v.sellsUntil - 1) // for the gates' chits
+	}
+	v.hasPermits = false
 	if !v.exact && v.sellsUntil > v.lastCrash() {
 		b.blankBefore, b.trustsSlack = v.blank, !n.self.Keeper
-		v.blank, v.crashes = max(v.blank+1, v.sellsUntil-poolsStop), append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], v.sellsUntil)
+		v.blank = max(v.blank+1, v.sellsUntil-poolsStop)
+		v.noteCrash(v.sellsUntil)
 	}
 	b.awaitsSeal = !v.exact && n.self.Keeper && post.Continues
 	for i := range v.holders {
@@ -182,6 +189,10 @@ func (b *bank) receive(from book.Node, records []byte) error {
 					b.stats.HopsAnswered++
 				}
 			}
+		case chitsKind:
+			if b.chits.code(&c); !c.failed {
+				b.takeChits(g, &b.chits)
+			}
 		case confirmationKind:
 			if b.confirmation.code(&c); !c.failed {
 				b.takeConfirmation(g, &b.confirmation)
@@ -260,6 +271,7 @@ func (b *bank) dismiss(id book.NodeID) {
 		b.guests = slices.DeleteFunc(b.guests, func(other *guest) bool { return other == g })
 		b.dropWaiting(g, func(uint64) bool { return true })
 		b.park(g)
+		b.loseChits(g)
 		b.doubtRecalls()
 	}
 }
@@ -292,6 +304,7 @@ func (b *bank) tick() (more bool) {
 		b.tendParked()
 		b.tendTransits()
 		b.tendSubjects()
+		b.weighLoad()
 		b.forgetTickets(b.time - 2*b.tolerance)
 		b.tendReports()
 		b.sendWatched()
@@ -303,6 +316,7 @@ func (b *bank) tick() (more bool) {
 	b.tendHeldHops()
 	b.tendStakes()
 	more = b.endWork()
+	b.tendPermits()
 	more = b.tendBackups() || more
 	more = b.stock() || more
 	more = b.tendVacating() || more

@@ -69,13 +69,14 @@ type Item struct {
 	Period    book.Period // of a bucket, and otherwise zero
 	RefillIn  book.Time   // until a bucket that is not full gains such a call
 
-	isSpent bool // its subject has too little, for RefillIn
-	cell    *cell
-	lots    [2]*lot // those of a window that it is charged to; the second is nil except at an edge
-	has     float64 // what the purse has for it
-	brought float64 // what its hop has taken from the purse
-	mark    float64 // the cell's, after that
-	stays   bool    // it is left out of its hop, and the purse pays when the receipt comes
+	isCovered bool // by an allowance
+	isSpent   bool // its subject has too little, for RefillIn
+	cell      *cell
+	lots      [2]*lot // those of a window that it is charged to; the second is nil except at an edge
+	has       float64 // what the purse has for it
+	brought   float64 // what its hop has taken from the purse
+	mark      float64 // the cell's, after that
+	stays     bool    // it is left out of its hop, and the purse pays when the receipt comes
 }
 
 // isCounted reports whether a hop names an item. It leaves out a shadow that cannot be charged, or has just been refused.

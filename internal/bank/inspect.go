@@ -70,6 +70,16 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			see(Record{"hello", 0, 0, read[hello](&c)})
 		case hopKind:
 			see(Record{"hop", 0, 0, read[hop](&c)})
+		case chitsKind:
+			see(Record{"chits", 0, 0, read[chits](&c)})
+		case allowanceKind:
+			see(Record{"allowance", 0, 0, read[allowance](&c)})
+		case permitKind:
+			read[permit](&c)
+		case closureKind:
+			number(&c, &n)
+			number(&c, &n)
+			see(Record{"closure", 0, 0, n})
 		case confirmationKind:
 			see(Record{"confirmation", 0, 0, read[confirmation](&c)})
 		case receiptKind:
@@ -99,7 +109,7 @@ func inspect(c coder, isMail bool, see func(Record)) {
 			read[ack](&c)
 		case welcomeKind:
 			see(Record{"welcome", 0, 0, read[welcome](&c)})
-		case shortenedKind, backedKind, noticedKind, quietKind, takenKind:
+		case shortenedKind, backedKind, noticedKind, quietKind, waysKind, takenKind:
 			number(&c, &n)
 		}
 	}

@@ -31,6 +31,8 @@ type Config struct {
 	// SubjectBytes bounds the counts of subjects that a bank takes in. Seed must be unknown to callers.
 	SubjectBytes int64
 	Seed         uint64
+	// AllowAbove is how many subjects a bank must count in a heartbeat before gates pay for any themselves. Only tests set it.
+	AllowAbove int
 	// Broken is told when an account does not balance, which is a bug or a forgery. Its pool is then empty. If it is nil, the node panics.
 	Broken func(error)
 	// Unlocked, if it is set, is called whenever the node has let go of its lock, and may have given its host messages.
@@ -59,6 +61,7 @@ type Node struct {
 	regionName   string
 	front        bool
 	subjectBytes int64
+	allowAbove   int
 	seed         uint64
 	broken       func(error)
 	unlocked     func() // needs no lock
@@ -101,7 +104,7 @@ var noPost = new(book.Post)
 
 // NewNode returns a node with an empty book.
 func NewNode(cfg Config, host Host) *Node {
-	n := &Node{host: host, self: cfg.Self, regionName: cfg.Region, front: cfg.Front, subjectBytes: cmp.Or(cfg.SubjectBytes, 1<<30), seed: cfg.Seed, book: book.New(), region: -1, post: noPost}
+	n := &Node{host: host, self: cfg.Self, regionName: cfg.Region, front: cfg.Front, subjectBytes: cmp.Or(cfg.SubjectBytes, 1<<30), seed: cfg.Seed, allowAbove: cmp.Or(cfg.AllowAbove, defaultAllowAbove), book: book.New(), region: -1, post: noPost}
 	n.purse.book, n.purse.tolerance, n.purse.generation = n.book, book.Time((cfg.Tolerance+time.Millisecond-1)/time.Millisecond), 1
 	if n.broken = cfg.Broken; n.broken == nil {
 		n.broken = func(err error) { panic(err) }
@@ -240,9 +243,13 @@ func (n *Node) ChargeAll(charges []*Charge, now Instant) {
 		n.purse.charge(ch, now.Wall)
 		anyHops = anyHops || ch.Outcome == Hops
 	}
+	hasManyChits := len(n.purse.chits.list) >= 2*chitsTogether
 	n.purse.mu.Unlock()
 	if anyHops && n.isBank.Load() {
 		n.try(now, func(now Instant) { n.hopAtOnce(charges, now) })
+	}
+	if hasManyChits { // a whole beat's would keep the bank from its hops
+		n.try(now, func(Instant) { n.withPurse(n.teller.sendChits) })
 	}
 }
 

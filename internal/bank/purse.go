@@ -35,6 +35,9 @@ type purse struct {
 	low      []uint32      // those that want a top-up
 	fetches  []prefetch.Address
 
+	permitted // chits.go
+	rebuffs   paged[rebuff]
+
 	region int
 	line   book.Line // whose floats and leases these are
 	spans  []span    // in order
@@ -121,7 +124,10 @@ func (p *purse) charge(ch *Charge, t book.Time) {
 		item := &ch.Items[i]
 		switch item.Refused = false; {
 		case item.PerSubject:
-			item.cell, item.has, item.Raise, lacks = nil, 0, 0, true
+			if item.cell, item.has, item.Raise, item.isCovered = nil, 0, 0, p.covers(item, t); !item.isCovered && p.isRebuffed(item, t) {
+				ch.Outcome = Empty
+			}
+			lacks = lacks || !item.isCovered
 		case !p.look(item, t):
 			if !item.Shadow {
 				p.refuseUnopened(ch, item, t)
@@ -155,6 +161,9 @@ func (p *purse) finish(ch *Charge, t book.Time) {
 		item := &ch.Items[i]
 		switch c, cost := item.cell, float64(item.Cost); {
 		case c == nil:
+			if item.PerSubject && item.isCovered && ch.Outcome == Paid {
+				p.chits.list = append(p.chits.list, chit{subjectKey{item.Account, item.Subject}, item.Cost, t})
+			}
 			continue
 		case item.Refused && !ch.Again:
 			c.refused += float32(cost)

@@ -14,7 +14,12 @@ func (b *bank) setQuiet(isQuiet bool) (heard bool) {
 		b.isQuiet, b.quietRound = isQuiet, b.lastNotice+1
 		b.written.add(quietKind).flags(&b.isQuiet)
 	}
-	return b.quietRound <= b.lastNotice && (b.rounds.len() == 0 || b.rounds.front().number > b.quietRound)
+	return b.hasHeard(b.quietRound)
+}
+
+// hasHeard reports whether every gate has answered a round of notices, or has lost its lease.
+func (b *bank) hasHeard(round uint64) bool {
+	return round <= b.lastNotice && (b.rounds.len() == 0 || b.rounds.front().number > round)
 }
 
 // mayPass reports whether units of an account may go to gates, or be recalled.

@@ -16,6 +16,7 @@ const (
 	reportKind
 	hopKind
 	confirmationKind
+	chitsKind
 	refundKind
 	leavingKind   // it wants no more leases
 	goodbyeKind   // it has given back all that it had
@@ -31,6 +32,10 @@ const (
 	topUpKind
 	receiptKind
 	stockedKind
+	allowanceKind
+	closureKind
+	waysKind
+	permitKind
 	quietKind // whether the bank is about to hand over
 	farewellKind
 

@@ -142,7 +142,7 @@ func (b *bank) takeHop(g *guest, h *hop) {
 	for i := range b.payments {
 		p := &b.payments[i]
 		// A call whose shadow is short is still paid, and may have to wait once what it has brought is in the pool.
-		mayWait := h.atOnce && isAnswered && p.short == nil && (b.waits(p) || p.isShort() && h.items[i].shadow)
+		mayWait := h.atOnce && isAnswered && p.short == nil && (b.waits(p) || p.count.awaitsGates || p.isShort() && h.items[i].shadow)
 		isShort, isAnswered = isShort || p.isShort(), isAnswered && p.short == nil && !mayWait
 	}
 	if h.atOnce && !isAnswered {
@@ -279,6 +279,8 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 		switch p := &b.payments[i]; {
 		case !p.isShort():
 		case mayWait && p.short != nil && (p.Bucket && p.isFloating() || p.short.gates == recalled || isNew && b.gather(p)):
+			isAwaited = true
+		case mayWait && p.count.awaitsGates && !h.items[i].shadow:
 			isAwaited = true
 		case mayWait && p.short != nil && !h.items[i].shadow && b.awaitsConfirmations(p, h.items[i].cost):
 			isAwaited = true

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate/tollgate/internal/bank/debts"
 )
 
-// A limit that each subject has for itself, in each region, is not divided: every call hops, and the bank keeps each subject's debt.
+// A limit that each subject has for itself, in each region, is not divided: its calls hop (but see allowances.go), and the bank keeps each subject's debt.
 // In a window that is what the subject has spent, and in a bucket what it lacks of being full.
 //
 // A charge need not wait for the backups while its subject has only a little, the slack, that they lack.
@@ -25,6 +25,7 @@ type subjects struct {
 	tableState
 	flushed tableState // as the backups have it
 	isDirty bool
+	offer   offer // allowances.go
 }
 
 // A tableState is what all the subjects of an account have in common.
@@ -240,10 +241,13 @@ type count struct {
 	rate, slack      int64 // in the operator's
 	place            debts.Place
 	isFull           bool // the table has no room for a new subject
+	awaitsGates      bool // they may have paid for what it would take
 	isUnknown        bool // what was counted before a migration is missing
 }
 
-func (c *count) isShort() bool { return c.isFull || c.isUnknown || c.debt+c.owed+c.cost > c.most }
+func (c *count) isShort() bool {
+	return c.isFull || c.isUnknown || c.awaitsGates || c.debt+c.owed+c.cost > c.most
+}
 
 // priceSubject fails if the bank cannot count an item now.
 func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
@@ -251,8 +255,18 @@ func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
 	if a != nil && a.Global {
 		return b.priceStake(item)
 	}
+	if c, ok = b.findSubject(item); ok && !c.isShort() {
+		var hasRoom bool
+		c.place, hasRoom = c.debts.MakeRoom(c.place, item.subject, false)
+		c.isFull, c.awaitsGates = !hasRoom, b.guard(&c)
+	}
+	return c, ok
+}
+
+func (b *bank) findSubject(item *hopItem) (c count, ok bool) {
+	a := b.book.Account(item.account)
 	r, ok := b.subjectTerms(item.account, b.time)
-	if !ok || !a.PerSubject || !b.counts(&r) {
+	if !ok || !a.PerSubject || a.Global || !b.counts(&r) {
 		return c, false
 	}
 	s := b.subjectsOf(item.account, a.Created)
@@ -264,11 +278,7 @@ func (b *bank) priceSubject(item *hopItem) (c count, ok bool) {
 	}
 	c.isUnknown = ok && b.lacksCarried(s, a, &r)
 	c.owed = s.owed
-	if c.place, c.debt = s.debts.Find(item.subject); ok && !c.isShort() {
-		var hasRoom bool
-		c.place, hasRoom = s.debts.MakeRoom(c.place, item.subject, false)
-		c.isFull = !hasRoom
-	}
+	c.place, c.debt = s.debts.Find(item.subject)
 	return c, ok
 }
 
@@ -276,22 +286,28 @@ func (b *bank) unbackedOf(id uint32, subject uint64) *unbacked {
 	if b.unbacked == nil {
 		b.unbacked = make([]unbacked, 1<<unbackedBits)
 	}
-	return &b.unbacked[(subject^uint64(id)<<32^uint64(id))*0x9e3779b97f4a7c15>>(64-unbackedBits)]
+	return &b.unbacked[subjectKey{id, subject}.hash()>>(64-unbackedBits)]
 }
 
-// used returns what a count's subject has used of its slack, and what the count would add to that.
-func (b *bank) used(c *count) (u *unbacked, part float32) {
-	u = b.unbackedOf(c.id, c.subject)
-	isBacked := func(flush uint32) bool { return int32(flush-uint32(b.backed)) <= 0 }
+// since returns how much has been used since one flush, and makes newer that of the next.
+func (u *unbacked) since(backed, next uint32) float32 {
+	isBacked := func(flush uint32) bool { return int32(flush-backed) <= 0 }
 	if isBacked(u.olderFlush) {
 		u.older = 0
 	}
-	if next := uint32(b.flushed + 1); u.newerFlush != next {
+	if u.newerFlush != next {
 		if !isBacked(u.newerFlush) {
 			u.older, u.olderFlush = u.older+u.newer, u.newerFlush
 		}
 		u.newer, u.newerFlush = 0, next
 	}
+	return u.older + u.newer
+}
+
+// used returns what a count's subject has used of its slack, and what the count would add to that.
+func (b *bank) used(c *count) (u *unbacked, part float32) {
+	u = b.unbackedOf(c.id, c.subject)
+	u.since(uint32(b.backed), uint32(b.flushed+1))
 	return u, float32(c.cost/fine(c.account)) / (float32(c.slack) + 0.5)
 }
 
@@ -310,12 +326,14 @@ func (b *bank) chargeSubject(c *count, waits bool) {
 	} else if c.account.Global {
 		b.spend(&c.stake, float64(c.cost))
 		return
-	} else if u, part := b.used(c); !waits {
+	} else if !waits {
+		u, part := b.used(c)
 		u.newer += part
 	}
 	c.debt += c.cost
 	c.debts.Set(c.place, c.subject, c.debt)
 	b.touchSubject(c.subjects, c.subject, c.debt)
+	b.allow(c)
 }
 
 // answer says what a subject has left, and when it can make such a call or has gained another unit.
@@ -329,7 +347,7 @@ func (c *count) answer(now book.Time, refused bool) receiptItem {
 	}
 	item := receiptItem{perSubject: true, refused: refused, left: max(left, 0) / unit, at: now}
 	// What every subject owes after a crash may not have been spent, so it never makes a window count as spent.
-	item.isSpent = refused && !c.isFull && !c.isUnknown && (c.account.Bucket && c.owed < c.most/2 || c.debt+c.cost > c.most)
+	item.isSpent = refused && !c.isFull && !c.isUnknown && !c.awaitsGates && (c.account.Bucket && c.owed < c.most/2 || c.debt+c.cost > c.most)
 	switch {
 	case !c.account.Bucket:
 		if item.at = max(now, book.Time(c.asOf/1000)); refused {
@@ -360,7 +378,7 @@ func (b *bank) tendSubjects() {
 		if isUsed && !(a.Bucket && b.refillSubjects(s, a) || !a.Bucket && b.openSubjects(s, a)) {
 			continue
 		}
-		if isUsed && (s.debts.Highest() > 0 || s.owed > 0) {
+		if isUsed && (s.debts.Highest() > 0 || s.owed > 0 || b.chitsFrom <= s.offer.until) {
 			s.debts.Tidy(int64(b.time))
 			continue
 		}

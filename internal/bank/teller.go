@@ -76,6 +76,7 @@ func (t *teller) endSession(linked bool) (unanswered []*Charge) {
 		}
 	}
 	t.out.reset()
+	t.permitted = permitted{}
 	t.lastRead, t.awaited, t.confirmation.through = t.lastHop, 0, 0
 	t.number++
 	t.spokeAt, t.session = 0, unlinked
@@ -125,7 +126,7 @@ func (t *teller) tick(now Instant) (more bool) {
 		}
 	}
 	more = !t.isQuiet && (t.sendLegacy() || t.sendCarried() || t.depart(now.Wall)) || t.out.full()
-	if !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
+	if t.tendChits(now.Wall) || !t.out.empty() || now.Awake-t.spokeAt >= heartbeat {
 		t.ack()
 		t.spokeAt = now.Awake
 	}
@@ -159,6 +160,7 @@ func (t *teller) greet(now Instant) {
 }
 
 func (t *teller) ack() {
+	t.sendChits()
 	(&ack{t.lastNotice, t.latest, t.lastTopUp, t.stalled}).code(t.out.add(ackKind))
 }
 
@@ -419,6 +421,8 @@ func (t *teller) receive(records []byte, line book.Line, now Instant) error {
 			t.beginCarried()
 		case quietKind:
 			c.flags(&t.isQuiet)
+		case allowanceKind, closureKind, waysKind, permitKind:
+			t.takePermission(k, &c)
 		case stockedKind:
 			t.stocked = true
 		case shortenKind:
@@ -572,6 +576,7 @@ func (t *teller) takeReceipt(r *receipt, now book.Time) {
 		}
 		if item.PerSubject {
 			t.describeSubject(item, answer)
+			t.noteRebuff(item, answer, now)
 		} else {
 			t.settle(item, ch, r, answer, now)
 		}
@@ -640,9 +645,9 @@ func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, 
 	item.describe(ch.At)
 }
 
-func (t *teller) describeSubject(item *Item, answer receiptItem) {
+func (p *purse) describeSubject(item *Item, answer receiptItem) {
 	item.Refused, item.isSpent, item.Remaining, item.RefillIn, item.Period = answer.refused, answer.isSpent, answer.left, answer.refillIn, 0
-	if a := t.book.Account(item.Account); a != nil && a.Bucket {
+	if a := p.book.Account(item.Account); a != nil && a.Bucket {
 		item.Window, item.Period = book.Period(1).At(answer.at), a.Period
 	} else if a != nil && a.Period == book.Open {
 		item.Window = book.Period(1).At(answer.at)

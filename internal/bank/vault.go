@@ -45,8 +45,9 @@ type vault struct {
 	sellsUntil book.Time
 	exact      bool
 	// blank is the latest time that any earlier bank may have sold. Fleeting pools have nothing from before it. It rises with every crash.
-	blank   book.Time
-	crashes []book.Time // the sellsUntil of every bank that has crashed, up to mostCrashes, in order
+	blank      book.Time
+	crashes    []book.Time // the sellsUntil of every bank that has crashed, and the end of every permit that was lost, up to mostCrashes, in order
+	hasPermits bool        // gates may have paid for subjects unknown to the bank (allowances.go)
 
 	// If the line follows another, nobody knows what subjects spent before countsFrom, when it was first dealt.
 	followsALine bool
@@ -351,7 +352,7 @@ func (v *vault) codeHead(c *coder) {
 	number(c, &v.blank)
 	number(c, &v.countsFrom)
 	number(c, &v.lostGateAt)
-	c.flags(&v.exact, &v.followsALine)
+	c.flags(&v.exact, &v.followsALine, &v.hasPermits)
 	v.brought.code(c)
 	length(c, &v.crashes, mostCrashes)
 	for i := range v.crashes {

@@ -77,7 +77,7 @@ func (w *world) startOn(d *disk, region int, r role) *process {
 	w.lastID++
 	p := &process{world: w, disk: d, region: region, role: r, links: map[book.NodeID]*end{}, apartUntil: map[book.NodeID]time.Duration{}}
 	p.self = book.Node{ID: book.NodeID(w.Uint64()>>16<<16) | w.lastID, Name: d.name, Address: d.name, Keeper: r == keeper, Front: r == front}
-	p.node = bank.NewNode(bank.Config{Self: p.self, Region: regionName(region), Front: r == front, Tolerance: w.tolerance}, p)
+	p.node = bank.NewNode(bank.Config{Self: p.self, Region: regionName(region), Front: r == front, Tolerance: w.tolerance, AllowAbove: w.allowAbove}, p)
 	w.processes = append(w.processes, p)
 	w.tracef("%v starts", p)
 	var tick, redial func()

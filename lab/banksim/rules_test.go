@@ -124,6 +124,12 @@ var rules = []struct {
 	{"a stake's gift is only of its term", "overspent", []patch{{"staketrade.go", "ok && g.term < e.term {\n\t\treturn stakeEntry{}", "ok && g.term < e.term {\n\t\treturn e"}}},
 	{"after a lowering a stake keeps the difference", "overspent", []patch{{"stakes.go", "return max(c.stake.whole-float64(c.most), 0)", "return 0"}}},
 
+	{"a subject past half is closed to the gates", "overspent", []patch{{"chits.go", "t < s.closedUntil || ", ""}}},
+	{"a gate pays only its part of a slack", "overspent", []patch{{"chits.go", "p.chits.serial+1)+part > 1", "p.chits.serial+1)+part < 0"}}},
+	{"a subject's last slack waits for the gates", "overspent", []patch{{"allowances.go", "&& !b.hasHeard(closed.round)", "&& closed == nil"}}},
+	{"a lost permit is a crash", "overspent", []patch{{"allowances.go", "b.noteCrash(max(g.permit.until+2*b.tolerance, b.lastCrash()+1))", ""}}},
+	{"an heir allows for the gates' chits", "overspent", []patch{{"bank.go", "v.noteCrash(v.sellsUntil - 1)", "_ = v"}}},
+
 	{"a hop ends", "endless", []patch{{"teller.go", "if ch != nil && isLate(ch) {", "if false {"}}},
 }
 
@@ -138,7 +144,7 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 }
 
 // witnesses are the seeds, and the stories of rules that those seldom reach.
-const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
+const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
 
 // playWith builds the tests from edited source, and returns a function that plays some seeds and returns what that printed.
 func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byte {

@@ -21,11 +21,12 @@ type world struct {
 	log    *log
 	gates  []int // how many each region began with
 
-	processes []*process // those that are running, in the order of their starts
-	lastID    book.NodeID
-	cutUntil  [regions]time.Duration
-	weather   weather
-	tolerance time.Duration // that nodes start with
+	processes  []*process // those that are running, in the order of their starts
+	lastID     book.NodeID
+	cutUntil   [regions]time.Duration
+	weather    weather
+	tolerance  time.Duration // that nodes start with
+	allowAbove int           // likewise
 
 	count    counts
 	watch    func(from *process, to string, mail bool, msg []byte) // sees every message
@@ -46,6 +47,9 @@ type counts struct{ entries, rows, proposals, moves int }
 // newWorld starts a keeper and so many gates in each region.
 func newWorld(seed uint64, origin book.Time, gates []int, trace io.Writer) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), origin: origin, gates: gates, tolerance: tolerance, trace: trace}
+	if seed%2 == 0 {
+		w.allowAbove = -1 // so its banks are always busy enough to give allowances
+	}
 	w.log = newLog(w)
 	for region, n := range gates {
 		w.start(region, keeper)
