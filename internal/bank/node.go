@@ -113,6 +113,7 @@ func NewNode(cfg Config, host Host) *Node {
 		n.unlocked = func() {}
 	}
 	n.mu.node, n.mu.room = n, semaphore.NewWeighted(mostLeft)
+	n.purse.empty()
 	n.teller = teller{purse: &n.purse, front: cfg.Front}
 	return n
 }

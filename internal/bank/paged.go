@@ -1,5 +1,7 @@
 package bank
 
+import "math"
+
 // pageSize keeps a page of the largest rows under a few hundred kilobytes.
 const pageSize = 1024
 
@@ -36,33 +38,55 @@ func (p *paged[T]) find(i uint32) *T {
 // size is above the index of every item that there is.
 func (p *paged[T]) size() uint32 { return uint32(len(p.pages)) * pageSize }
 
-// A sparse is a paged whose items take memory only once they are used. Each of the others costs four bytes.
+// A sparse is a paged whose items get a place only once they are used, and until then cost four bytes.
+// The first few may lie in the order of their indexes instead, which saves a miss of the cache.
 type sparse[T any] struct {
-	places paged[uint32] // one more than where each is in items, or zero
 	items  paged[T]
-	used   uint32
+	direct uint32   // how many do; it never changes
+	places []uint32 // of the rest
+	placed uint32   // how many of those have one
 }
+
+// busyAccounts is how many a book may have that are all called. In a larger one most are idle, and the busy ones would be on every page.
+const busyAccounts = 1 << 18
+
+// byAccount returns a table for what nearly every call needs.
+func byAccount[T any]() sparse[T] { return sparse[T]{direct: busyAccounts} }
+
+// noPlace is beyond every page.
+const noPlace = math.MaxUint32
 
 // at returns an item, which is zero at first.
 func (s *sparse[T]) at(i uint32) *T {
-	place := s.places.at(i)
-	if *place == 0 {
-		s.used++
-		*place = s.used
+	if item := s.find(i); item != nil {
+		return item
+	} else if i < s.direct {
+		return s.items.at(i)
 	}
-	return s.items.at(*place - 1)
+	for uint32(len(s.places)) <= i-s.direct {
+		s.places = append(s.places, noPlace)
+	}
+	s.places[i-s.direct] = s.direct + s.placed
+	s.placed++
+	return s.items.at(s.places[i-s.direct])
 }
 
-// find returns nil if at has never been called for an item.
+// find is at, but returns nil for an item that has no place or no page. It is small enough to be inlined.
 func (s *sparse[T]) find(i uint32) *T {
-	if place := s.places.find(i); place != nil && *place != 0 {
-		return s.items.find(*place - 1)
+	if i >= s.direct {
+		if i -= s.direct; int(i) >= len(s.places) {
+			return nil
+		}
+		i = s.places[i]
+	}
+	if pages := s.items.pages; int(i/pageSize) < len(pages) && pages[i/pageSize] != nil {
+		return &pages[i/pageSize][i%pageSize]
 	}
 	return nil
 }
 
 // size is above the index of every item that there is.
-func (s *sparse[T]) size() uint32 { return s.places.size() }
+func (s *sparse[T]) size() uint32 { return min(s.items.size(), s.direct) + uint32(len(s.places)) }
 
 // A queue is first in, first out, and reuses its memory.
 type queue[T any] struct {

@@ -26,9 +26,9 @@ type purse struct {
 	generation uint32
 	isShut     bool // the gate is stopping, and has begun to give its units back
 
-	cells    paged[cell]
-	asides   paged[aside]
-	refusals paged[refusals]
+	cells    sparse[cell]
+	asides   sparse[aside]
+	refusals sparse[refusals]
 	shown    sparse[shown] // settling.go
 	used     queue[use]    // the cells that have something to report, in order
 	lasting  queue[use]    // likewise, those that are in no hurry
@@ -504,7 +504,7 @@ func (p *purse) forget(changes book.Changes) {
 
 // empty drops every unit and float. With no lease of the past, no window can be opened again with what it was dealt.
 func (p *purse) empty() {
-	p.cells, p.asides, p.used, p.lasting, p.low = paged[cell]{}, paged[aside]{}, queue[use]{}, queue[use]{}, nil
+	p.cells, p.asides, p.used, p.lasting, p.low = byAccount[cell](), byAccount[aside](), queue[use]{}, queue[use]{}, nil
 	p.shown, p.line, p.spans, p.leaseEnds = sparse[shown]{}, 0, nil, 0
 }
 

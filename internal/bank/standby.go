@@ -130,7 +130,9 @@ func (n *Node) inheritance(post *book.Post) *vault {
 	return nil
 }
 
-func (n *Node) newVault() *vault { return &vault{memory: debts.NewMemory(n.subjectBytes, n.seed)} }
+func (n *Node) newVault() *vault {
+	return &vault{memory: debts.NewMemory(n.subjectBytes, n.seed)}
+}
 
 func (n *Node) suspects(now Instant) bool {
 	var yields time.Duration

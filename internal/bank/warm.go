@@ -8,26 +8,19 @@ import (
 // Memory that has never been touched is slow, above all in a virtual machine. A region whose tenants all begin at once would
 // pay for that under its locks, just when its bank is busiest. So pages are made ahead of need, with no lock held.
 
-const (
-	// mostWarm is for how many accounts. Beyond that most are idle, and their pages are not worth having.
-	mostWarm = 1 << 18
-	// spareRows are kept ready however many are in use.
-	spareRows = 16 * pageSize
-)
+// spareItems are kept ready, however many are in use.
+const spareItems = 16 * pageSize
 
 // Warm makes the next page of each table that lacks one. Call it now and then.
 func (n *Node) Warm() {
 	n.mu.Lock()
-	size, v, rows := min(n.book.Size(), mostWarm), n.copy, uint32(0)
+	size, v := n.book.Size(), n.copy
 	if n.bank != nil {
 		v = n.bank.vault
 	}
-	if v != nil {
-		rows = min(n.book.Size(), max(mostWarm, v.rows.used+spareRows))
-	}
 	n.mu.Unlock()
 	if v != nil {
-		v.rows.items.warm(&n.mu, rows)
+		v.rows.warm(&n.mu, size)
 	}
 	if !n.self.Keeper && !n.front {
 		n.purse.cells.warm(&n.purse.mu, size)
@@ -36,8 +29,10 @@ func (n *Node) Warm() {
 }
 
 // warm makes the first page that is missing below some size. The lock guards the array.
-func (p *paged[T]) warm(lock sync.Locker, size uint32) {
+func (s *sparse[T]) warm(lock sync.Locker, size uint32) {
+	p := &s.items
 	lock.Lock()
+	size = min(size, max(s.direct+s.placed+spareItems, busyAccounts))
 	for p.warmed < size && p.find(p.warmed) != nil {
 		p.warmed += pageSize
 	}
