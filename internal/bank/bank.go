@@ -32,6 +32,7 @@ type bank struct {
 	trustsSlack bool
 	blankBefore book.Time
 	guests      []*guest
+	lastDivided division // since one trade divides its account half a dozen times
 	beatAt      time.Duration
 
 	replication // backups.go

@@ -103,7 +103,12 @@ type division struct {
 }
 
 func (b *bank) divide(e entry, d *division) {
-	d.Bases(&d.bases)
+	if last := &b.lastDivided; d.Regime == last.Regime {
+		d.bases = last.bases
+	} else {
+		d.Bases(&d.bases)
+		last.Regime, last.bases = d.Regime, d.bases
+	}
 	b.countHeld(e, d)
 }
 
