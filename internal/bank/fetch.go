@@ -77,7 +77,6 @@ type skimmer struct {
 	hop          hop
 	receipt      receipt
 	confirmation confirmation
-	settlement   Settlement
 }
 
 // skim reads as far as the first record of a rare kind. Its result is good until it is next called.
@@ -117,7 +116,7 @@ func (s *skimmer) skim(records []byte) []uint32 {
 				}
 			}
 		case settlingKind:
-			s.skimSettling(&c)
+			new(settlingHead).code(&c, new([]byte)) // it fetches for itself
 		case settledKind:
 			number(&c, new(uint64))
 			new(Outcomes).code(&c)

@@ -2,19 +2,24 @@ package bank
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // This file is the bank's part in settlement. A settlement changes its accounts and leaves a stub (stubs.go) in the same flush,
 // and is answered once the backups have that. So an heir has both or neither, and each ticket takes effect once.
 
 type settlements struct {
-	settlement       Settlement // room to work in
-	settled          []uint32   // the accounts that the settlements being read have touched
-	adjusted         []uint32   // since the last flush (adjustments.go)
-	crowd, lastCrowd int        // settlements since the last flush, and in that one
+	settling    [MaxSettling]Settlement // room to work in, like the next two
+	subjectKeys []subjectKey
+	entries     []entry // of the holds of one settlement
+
+	settled          []uint32 // the accounts that the settlements being read have touched
+	adjusted         []uint32 // since the last flush (adjustments.go)
+	crowd, lastCrowd int      // settlements since the last flush, and in that one
 	subjectHolds     []subjectHolds
 	collecting       // tabs.go
 }
@@ -36,17 +41,17 @@ func (b *bank) flushTickets(m *draft) {
 func (b *bank) takeSettling(g *guest, c *coder) {
 	var head settlingHead
 	var records []byte
-	if head.code(c, &records); c.failed {
+	head.code(c, &records)
+	all, ok := b.readSettlements(records)
+	if !ok || c.failed {
+		c.fail()
 		return
 	}
 	var outcomes Outcomes
-	s, all, now := &b.settlement, reader(records), max(b.time, min(head.at, b.time+TicketLasts))
-	for bit := uint64(1); len(all.b) > 0; bit <<= 1 {
-		b.crowd++
-		switch s.code(&all); {
-		case all.failed || bit == 0:
-			c.fail()
-			all.b = nil
+	now := max(b.time, min(head.at, b.time+TicketLasts))
+	b.crowd += len(all)
+	for i := range all {
+		switch s, bit := &all[i], uint64(1)<<i; {
 		case s.Epoch != uint32(b.book.Epoch()) || s.Line < b.line:
 			outcomes.Old |= bit
 		case b.time == 0 || s.Line > b.line || s.Tenure > b.tenure || s.At > b.reach()+mostAhead: // this bank has been replaced, or a clock is wrong
@@ -70,19 +75,29 @@ func (b *bank) takeSettling(g *guest, c *coder) {
 	b.isHurried = b.isHurried || b.lastCrowd < crowded || b.awake-b.flushedAt >= crowdWaits
 }
 
-func (s *skimmer) skimSettling(c *coder) {
-	var records []byte
-	new(settlingHead).code(c, &records)
-	for all := reader(records); len(all.b) > 0; {
-		s.settlement.code(&all)
-		for i := range s.settlement.Holds {
-			if h := &s.settlement.Holds[i]; h.PerSubject {
-				s.subjects = append(s.subjects, subjectKey{h.Account, h.Subject})
+// readSettlements starts to fetch what they will touch. The result is good until it is next called.
+func (b *bank) readSettlements(records []byte) (all []Settlement, ok bool) {
+	c, n := reader(records), 0
+	b.accounts, b.subjectKeys = b.accounts[:0], b.subjectKeys[:0]
+	for ; len(c.b) > 0 && n < MaxSettling; n++ {
+		s := &b.settling[n]
+		s.code(&c)
+		for i := range s.Holds {
+			if h := &s.Holds[i]; h.PerSubject {
+				b.subjectKeys = append(b.subjectKeys, subjectKey{h.Account, h.Subject})
 			} else {
-				s.accounts = append(s.accounts, h.Account)
+				b.accounts = append(b.accounts, h.Account)
 			}
 		}
 	}
+	b.fetchSubjects(b.subjectKeys)
+	b.fetch(b.accounts)
+	b.fetches = b.fetches[:0]
+	for _, id := range b.accounts {
+		b.fetches = append(b.fetches, prefetch.At(b.tabs.find(id)))
+	}
+	prefetch.EachToWrite(b.fetches, lines[tab]())
+	return b.settling[:n], !c.failed && len(c.b) == 0
 }
 
 // forgetTickets drops the stubs and the places that have ended by some time.
@@ -99,8 +114,9 @@ func (b *bank) accountOf(h *Hold) *book.Account {
 	return nil
 }
 
-// canSettle reports whether the bank can change all of a settlement's accounts now.
+// canSettle reports whether the bank can change all of a settlement's accounts now, and notes their entries.
 func (b *bank) canSettle(s *Settlement) bool {
+	b.entries = slices.Grow(b.entries[:0], len(s.Holds))[:len(s.Holds)]
 	for i := range s.Holds {
 		h, ok := &s.Holds[i], true
 		switch a := b.accountOf(h); {
@@ -110,7 +126,7 @@ func (b *bank) canSettle(s *Settlement) bool {
 		case a.PerSubject:
 			_, ok = b.countOf(h)
 		default:
-			_, ok = b.entry(h.Account)
+			b.entries[i], ok = b.entry(h.Account)
 		}
 		if !ok {
 			return false
@@ -131,8 +147,7 @@ func (b *bank) settleHolds(s *Settlement, now book.Time) {
 		case a.PerSubject:
 			b.settleSubject(h, isTimely)
 		default:
-			e, _ := b.entry(h.Account)
-			b.settleTab(e, h, s.At, isTimely)
+			b.settleTab(b.entries[i], h, s.At, isTimely)
 		}
 	}
 }

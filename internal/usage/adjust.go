@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -13,16 +14,13 @@ import (
 // adjustments are what some tenants' calls have cost beyond what they were counted as, or short of that.
 type adjustments struct {
 	mu   sync.Mutex
-	rows map[adjustedRow]*adjustment
+	rows map[string]*adjustment // by the hour, in hourBytes, and then the name
 	// meters has the names that have been kept apart, by tenant.
 	meters map[string][]string
 	_      [40]byte
 }
 
-type adjustedRow struct {
-	hour Hour
-	name string
-}
+const hourBytes = 4
 
 type adjustment struct {
 	Tally
@@ -46,8 +44,8 @@ func (all *adjustments) keepsApart(tenant, meter []byte) bool {
 
 // Adjust adds to the units of a tenant, or of one of its meters, or takes from them.
 func (m *Meter) Adjust(tenant, meter []byte, units int64, wall clock.UnixNanos) {
-	var room [maxRowName]byte
-	name, hour := append(room[:0], tenant...), HourOf(wall)
+	var room [hourBytes + maxRowName]byte
+	name := append(binary.BigEndian.AppendUint32(room[:0], uint32(HourOf(wall))), tenant...)
 	if len(meter) > 0 {
 		name = append(append(name, meterMark...), meter...)
 	}
@@ -58,16 +56,16 @@ func (m *Meter) Adjust(tenant, meter []byte, units int64, wall clock.UnixNanos) 
 	all := &m.adjustments[spread%len(m.adjustments)]
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	a := all.rows[adjustedRow{hour, string(name)}]
+	a := all.rows[string(name)]
 	if a == nil && len(meter) > 0 && !all.keepsApart(tenant, meter) {
 		name = append(name[:len(name)-len(meter)], OtherMeters...)
-		a = all.rows[adjustedRow{hour, string(name)}]
+		a = all.rows[string(name)]
 	}
 	if a == nil {
 		if a = new(adjustment); all.rows == nil {
-			all.rows = map[adjustedRow]*adjustment{}
+			all.rows = map[string]*adjustment{}
 		}
-		all.rows[adjustedRow{hour, string(name)}] = a
+		all.rows[string(name)] = a
 	}
 	a.extra, a.refunded = a.extra+uint64(max(units, 0)), a.refunded+uint64(max(-units, 0))
 }
@@ -82,7 +80,7 @@ func (m *Meter) drainAdjustments(visit func([]Taken)) {
 			if a.Tally == (Tally{}) {
 				delete(all.rows, row)
 			} else {
-				taken, a.Tally = append(taken, Taken{Hour: row.hour, Tenant: row.name, Tally: a.Tally, Hint: &a.hint}), Tally{}
+				taken, a.Tally = append(taken, Taken{Hour: Hour(binary.BigEndian.Uint32([]byte(row))), Tenant: row[hourBytes:], Tally: a.Tally, Hint: &a.hint}), Tally{}
 			}
 		}
 		all.mu.Unlock()

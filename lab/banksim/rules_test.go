@@ -144,7 +144,7 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 }
 
 // witnesses are the seeds, and the stories of rules that those seldom reach.
-const witnesses = "TestSeeds$|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
+const witnesses = "TestSeeds$|TestAnExcess|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
 
 // playWith builds the tests from edited source, and returns a function that plays some seeds and returns what that printed.
 func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byte {

@@ -68,7 +68,7 @@ func TestAnExcessRefusesCallsAtOnceInItsRegionAndSoonInOthers(t *testing.T) {
 		refuses := func(gates ...*process) {
 			for _, p := range gates {
 				if got := r.hold(p, item).Outcome; got != bank.Empty && got != bank.Reached {
-					t.Errorf("%+v: a call at %v got the outcome %d", spec, p, got)
+					t.Errorf("overspent: %+v: a call at %v got the outcome %d", spec, p, got)
 				}
 			}
 		}
