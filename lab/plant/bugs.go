@@ -332,4 +332,34 @@ var Bugs = []Bug{
 		About: "each call is billed as one unit",
 		Edits: []Edit{{"internal/usage/meter.go", "uint64(v.Cost - 1)", "0"}},
 	},
+	{
+		Name: "bill-no-meters", Promise: verify.Counted, Scenario: "units",
+		About: "each call is billed one unit of each meter that it names",
+		Edits: []Edit{{"internal/usage/named.go", "uint64(item.Units - 1)", "0"}},
+	},
+	{
+		Name: "mix-up-meters", Promise: verify.Bounded, Scenario: "credits",
+		About: "a limit with a meter charges the bare number",
+		Edits: []Edit{{"internal/policy/meter.go", "if meter == \"\" {", "if true {"}},
+	},
+	{
+		Name: "forget-grant-ids", Promise: verify.Bounded, Scenario: "credits",
+		About: "a grant that is repeated adds its units again",
+		Edits: []Edit{{"internal/keeper/store/credits.go", "g = t.Grant(thing)", "g = t.Grant(thing)\nif c.GetGrantUnits() != nil {\ng = Grant{}\n}"}},
+	},
+	{
+		Name: "keep-cancelled-grants", Promise: verify.Bounded, Scenario: "credits",
+		About: "a grant that is cancelled can still be spent",
+		Edits: []Edit{{"internal/keeper/store/credits.go", "t.book.Cancel(id, units)", "t.book.Cancel(id, 0)"}},
+	},
+	{
+		Name: "lose-credits", Promise: verify.SameAnswer, Scenario: "credits",
+		About: "each grant is one unit short",
+		Edits: []Edit{{"internal/keeper/store/credits.go", "t.book.Credit(id, units)", "t.book.Credit(id, units-1)"}},
+	},
+	{
+		Name: "skip-the-parent", Promise: verify.Bounded, Scenario: "credits",
+		About: "a child's call pays only its own limits",
+		Edits: []Edit{{"internal/policy/parent.go", "d.hasParents = true\n\treturn d.tenantNumber(spec.GetParent())", "return 0"}},
+	},
 }
