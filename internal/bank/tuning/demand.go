@@ -16,7 +16,7 @@ type Demand struct {
 	refusedAt, heldAt, starvedAt, recalledAt book.Time
 
 	// As of the last review, a bucket is not short while it lacks no more than mayLack, and its pool has safePool.
-	reviewedAt        book.Time
+	reviewAt          book.Time // at the latest
 	mayLack, safePool float32
 }
 

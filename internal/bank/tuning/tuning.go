@@ -108,9 +108,12 @@ func (d *Demand) Review(v *View) (p Plan) {
 		p.Again = p.Again || v.Now < d.reclaimAt || d.peak > 0
 	}
 	p.Again = p.Again || v.Reserve > 0 && p.Ask.Units.Has+v.Cost <= d.owed(v.Now)
-	d.calm, d.reviewedAt = float32(d.calmFor(v)), v.Now
+	d.calm, d.reviewAt = float32(d.calmFor(v)), v.Now+reviewEvery
 	if v.Bucket {
 		safe := safeClumps * v.clump() * v.Cost
+		if v.Floated.Room == 0 && v.Held.Room > safe {
+			safe, d.reviewAt = safeClumpsInPool*v.clump()*v.Cost, v.Now+reviewPoolEvery
+		}
 		d.mayLack, d.safePool = float32(v.Held.Room-safe), float32(safe-v.Floated.Room)
 	}
 	return p
@@ -121,11 +124,14 @@ const (
 	safeClumps = 8
 	// reviewEvery is how often such a one is reviewed all the same, since its rate may have changed.
 	reviewEvery book.Time = 400
+	// These are for one that is as large and has no float, as in a large region. The bank sees each of its calls as it comes.
+	safeClumpsInPool           = 5
+	reviewPoolEvery  book.Time = 2000
 )
 
 // IsWorthReview reports whether a bucket should be reviewed, when a gate has said that it is low.
 func (d *Demand) IsWorthReview(now book.Time, pool float64) bool {
 	mayBeShort := d.lacks > d.mayLack || pool < float64(d.safePool)
 	hasAsked := d.wasShort && now-d.askedAt < AskEvery
-	return d.calm <= 0 || now-d.reviewedAt >= reviewEvery || mayBeShort && !hasAsked
+	return d.calm <= 0 || now >= d.reviewAt || mayBeShort && !hasAsked
 }
