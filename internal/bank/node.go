@@ -171,6 +171,7 @@ func (n *Node) run(now Instant, f func(now Instant), done []*Charge) []*Charge {
 	}
 	for {
 		if n.bank != nil {
+			n.bank.notePace(n.mu.isWanted.Load())
 			n.bank.settle()
 		}
 		if !n.teller.out.empty() {

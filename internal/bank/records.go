@@ -145,7 +145,8 @@ func (a *ack) code(c *coder) {
 type report struct {
 	account uint32
 	tuning.Report
-	low bool // it wants a top-up
+	low     bool // it wants a top-up
+	isInHop bool // it was not sent, and stands for the low of a hop's item
 
 	lot   book.Time // a window's end
 	inLot float64   // how much of Used was of that window
@@ -330,7 +331,7 @@ func (a *ask) code(c *coder) {
 		c.estimate(figure)
 	}
 	c.units(&a.Cost)
-	c.flags(&a.dry, &a.IsSteady, &a.IsSole)
+	c.flags(&a.dry, &a.IsSteady, &a.IsSole, &a.IsHunch)
 	if c.units(&a.Size); a.Size > 0 {
 		c.units(&a.Burst)
 		number(c, &a.At)

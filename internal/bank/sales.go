@@ -85,6 +85,9 @@ func (b *bank) takeReport(r *report) {
 func (b *bank) topUp(g *guest) {
 	for i := range b.lows {
 		r := &b.lows[i]
+		if row := b.rows.find(r.account); r.isInHop && row != nil && !row.demand.IsWorthReview(b.time, row.latest.left) {
+			continue // its hop has just brought the row up to date
+		}
 		e, ok := b.entry(r.account)
 		if !ok {
 			continue
@@ -131,7 +134,7 @@ func (b *bank) takeHop(g *guest, h *hop) {
 		if item := &h.items[i]; !g.noticed {
 			item.brought = 0 // a front has nothing
 		} else if item.low {
-			b.lows = append(b.lows, report{account: item.account})
+			b.lows = append(b.lows, report{account: item.account, isInHop: true})
 		}
 	}
 	if !b.price(h) {

@@ -141,7 +141,7 @@ func (t *teller) dueReports(now book.Time) *queue[use] {
 	switch {
 	case isDue(&t.used, tuning.ReportAfter):
 		return &t.used
-	case isDue(&t.lasting, tuning.ReportLastingAfter(t.seats())):
+	case isDue(&t.lasting, tuning.ReportLastingAfter(t.lasting.len(), t.seats())):
 		return &t.lasting
 	}
 	return nil
@@ -273,7 +273,7 @@ func (t *teller) chargeAgain(ch *Charge, now Instant) { t.charge(ch, max(now.Wal
 // given up, and be late with leases too. One that has been given up still counts, since it is still in the lane.
 // Some of those never get a receipt, so a gate that awaits none may send one.
 func (t *teller) hasRoom() bool {
-	const mostOfRegion, least, most = 8192, 128, 1024
+	const mostOfRegion, least, most = 4096, 64, 1024
 	room := min(max(mostOfRegion/max(t.seats(), 1), least), most)
 	return t.lastHop-t.lastRead < uint64(room) || t.awaited == 0
 }

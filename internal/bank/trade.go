@@ -164,7 +164,7 @@ func (b *bank) takeAsk(from int, a *ask) {
 	if a.IsUrgent() {
 		asks = &b.urgentAsks
 	}
-	if asks.len() < mostNewAsks {
+	if asks.len() < mostNewAsks && !(a.IsHunch && b.isStrained()) {
 		asks.push(newAsk{*a, from, b.time})
 	}
 }

@@ -16,7 +16,10 @@ type working struct {
 
 	slices     int // that have been done in this beat; zero between beats
 	workedFrom time.Duration
-	accounts   []uint32 // room to work in
+	// These are when the node last had no errands, and when it last had gone for behindAfter without that.
+	caughtUpAt, behindAt time.Duration
+	runs                 int      // since it caught up
+	accounts             []uint32 // room to work in
 }
 
 // A wish is for a new float.
@@ -38,7 +41,25 @@ const (
 	slicesBehind, largestSlice = 16, 1024
 	// After longestWork the beat ends, so that its results leave and leases are renewed. The rest waits a millisecond.
 	longestWork = 3 * time.Millisecond
+	// A bank is behind if its errands have not run out for so long, and through so many runs. What a stall has left takes fewer.
+	behindAfter, behindRuns       = 30 * time.Millisecond, 16
+	strainLasts, strainRemembered = 300 * time.Millisecond, 10 * time.Minute
 )
+
+// notePace is told whether any errands are left.
+func (b *bank) notePace(hasErrands bool) {
+	if b.runs++; !hasErrands {
+		b.caughtUpAt, b.runs = b.awake, 0
+	} else if b.awake-b.caughtUpAt > behindAfter && b.runs >= behindRuns {
+		b.behindAt = b.awake
+	}
+}
+
+func (b *bank) isStrained() bool { return b.wasBehindWithin(strainLasts) }
+
+func (b *bank) wasBehindWithin(d time.Duration) bool {
+	return b.behindAt != 0 && b.awake-b.behindAt < d
+}
 
 // work does one slice, and reports whether the beat should have another.
 func (b *bank) work() (again bool) {
@@ -52,7 +73,7 @@ func (b *bank) work() (again bool) {
 	left -= b.grantWishes(left)
 	left -= b.weighAsks(&b.urgentAsks, left)
 	left -= b.weighAsks(&b.newAsks, min(left, largestSlice/4))
-	b.reviewDue(max(min(left, sliceSize), sliceSize/4))
+	b.reviewDue(max(left, sliceSize))
 	return b.awake-b.workedFrom < longestWork && b.hasWork()
 }
 

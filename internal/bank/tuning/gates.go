@@ -17,6 +17,9 @@ const (
 	ample = 5
 	// leastSeat is the fewest calls that a bucket's float must give each gate.
 	leastSeat = 2
+	// A bucket of under smallBucket calls is traded at every clump, and each trade changes its float. From severalSeats on that costs
+	// the bank more than hops would, though fewer calls wait. So one that has been strained keeps it in the pool.
+	smallBucket, severalSeats = 100, 4
 	// lately is the part of a long window's slow count that is of the last eight seconds, if calls are steady.
 	lately = 0.4
 	// refloat is how many milliseconds after a recall the gates get a bucket's float back.
@@ -31,17 +34,18 @@ func LowWater(units float64) float32 { return float32(units * lowOfWindow) }
 // LowLevel is LowWater for a bucket. Where many gates have a few units each, a gate refills by itself as fast as chance drains it,
 // and the first hops warn the bank while the others still have plenty. So those never say that they are low.
 func LowLevel(units float64, seats int) float32 {
-	const plenty, chance = 48, 6
+	const plenty, chance = 28, 4
 	if units*float64(seats) >= plenty {
 		return float32(min(units*lowPart, units-chance))
 	}
 	return float32(units * lowPart)
 }
 
-// ReportLastingAfter is ReportAfter for a window of over 10 s. It keeps an account's reports to four a second, in a region of up to 40 gates.
+// ReportLastingAfter is ReportAfter for a window of over 10 s, at a gate that has so many to report on. It spreads those out if the bank would get too many.
 // A gate that runs low still says so at once, so what the bank has yet to hear of is never more than the gates were given.
-func ReportLastingAfter(seats int) book.Time {
-	return min(max(book.Time(seats)*ReportAfter/4, ReportAfter), 10*ReportAfter)
+func ReportLastingAfter(accounts, seats int) book.Time {
+	const mostPerMilli = 10
+	return min(max(book.Time(accounts*seats/mostPerMilli), ReportAfter), 15*ReportAfter)
 }
 
 // TopUpBucket returns how many units of a bucket's pool to sell a gate that is low.
@@ -79,7 +83,8 @@ func (v *View) isAmple(float book.Share) bool { return float.Room > ample*v.Cost
 
 // worthFloating returns a float, or none if it would give each gate too little to save more messages than it costs.
 func (v *View) worthFloating(float book.Share) book.Share {
-	if v.Bucket && float.Room < leastSeat*v.Cost*float64(v.Seats) {
+	isChurned := v.WasStrained && v.Seats >= severalSeats && v.Whole.Room < smallBucket*v.Cost
+	if v.Bucket && (float.Room < leastSeat*v.Cost*float64(v.Seats) || isChurned) {
 		return book.Share{}
 	}
 	return float

@@ -13,6 +13,8 @@ type Ask struct {
 	// IsSteady is set if it is refusing calls, or they have gone on for longer than one burst would.
 	IsSteady bool
 	IsSole   bool // only one region has been asked
+	// A hunch saves a refusal about once in thirty, and costs two banks as much as five hops. So one that is strained neither sends nor answers it.
+	IsHunch bool
 	Claim
 }
 
@@ -84,6 +86,16 @@ func (v *View) price(a *Ask) float64 {
 	return 0
 }
 
+// isPressing reports whether the region's calls outrun its share, or are likely to find it empty.
+func (v *View) isPressing(a *Ask) bool {
+	flow := a.Held.Flow
+	if !v.Bucket {
+		flow /= v.length()
+	}
+	const nearlyAll, likely = 0.9, 0.3
+	return a.Rate-v.strays() > nearlyAll*flow || v.odds(a.Units, 0) > likely
+}
+
 // isShort reports whether the region should ask others for units.
 func (d *Demand) isShort(v *View, a *Ask) bool {
 	switch isLogAnswering := d.drewAt == 0 || v.Now-d.drewAt < 3*AskEvery; {
@@ -108,7 +120,9 @@ func (d *Demand) asks(v *View, a *Ask) (whom Regions, later bool) {
 	if a.Cost > 0 && !d.wasRefusing && !v.Bucket && !v.Fleeting {
 		pause = 0 // only such an ask finds out that the window is spent
 	}
-	if wants := isShort || claims || price > 1+priceRise*float64(d.price); !wants || float64(v.Now-d.askedAt) < pause {
+	wants := isShort || claims || price > 1+priceRise*float64(d.price)
+	a.IsHunch = wants && !claims && a.Cost == 0 && !a.IsUrgent() && v.lends() && !v.isPressing(a)
+	if !wants || float64(v.Now-d.askedAt) < pause || a.IsHunch && v.IsStrained {
 		return 0, wants && (claims || a.Cost > 0) && !d.isStarved(v.Now)
 	}
 	if d.askedAt, d.price, d.wasShort, d.wasRefusing = v.Now, float32(price), isShort, a.Cost > 0; claims {

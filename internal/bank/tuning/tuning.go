@@ -36,6 +36,8 @@ type View struct {
 	Window           book.Window // the present one; zero for a bucket
 	Cost             float64
 	HasHome, IsHome  bool // a declared one
+	IsStrained       bool // the bank has just had more work than time
+	WasStrained      bool // or has in the last minutes
 	Seats, Regions   int
 
 	// A window's Flow is in units of a whole window, and a bucket's in units a millisecond.
