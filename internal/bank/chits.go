@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/sys/prefetch"
 )
 
 // This file answers for subjects at a gate, with no hop. It pays by the bank's allowances (allowances.go), and refuses
@@ -100,6 +101,22 @@ func (p *permitted) slot(i uint32) *slot {
 		p.slots = make([]slot, slots)
 	}
 	return &p.slots[i%slots]
+}
+
+// fetchSlots starts to bring what covers will read into the cache.
+func (p *purse) fetchSlots(charges []*Charge) {
+	if p.permit.until <= p.chits.givenUp {
+		return
+	}
+	p.fetches = p.fetches[:0]
+	for _, ch := range charges {
+		for i := range ch.Items {
+			if item := &ch.Items[i]; item.PerSubject {
+				p.fetches = append(p.fetches, prefetch.At(p.slot(slotOf(subjectKey{item.Account, item.Subject}))), prefetch.At(p.allowances.find(item.Account)))
+			}
+		}
+	}
+	prefetch.EachToWrite(p.fetches, 1)
 }
 
 // covers reports whether an allowance can pay for a subject's item, and describes it if so. The units are kept for it even if it is not paid.

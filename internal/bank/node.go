@@ -241,6 +241,7 @@ func (n *Node) Charge(ch *Charge, now Instant) { n.ChargeAll([]*Charge{ch}, now)
 func (n *Node) ChargeAll(charges []*Charge, now Instant) {
 	anyHops := false
 	n.purse.mu.Lock()
+	n.purse.fetchSlots(charges)
 	for _, ch := range charges {
 		n.purse.charge(ch, now.Wall)
 		anyHops = anyHops || ch.Outcome == Hops

@@ -140,7 +140,7 @@ var Bugs = []Bug{
 	{
 		Name: "miss-a-plans-edit", Promise: verify.Bounded, Scenario: "sold",
 		About: "a plan's new terms never reach its tenants' accounts",
-		Edits: []Edit{{"internal/bank/book/ledger.go", "l.extend(l.book.slots[number], l.stageOf(s), s.Burst > 0, s.Period)", "l.book.slots[number], false"}},
+		Edits: []Edit{{"internal/bank/book/ledger.go", "l.extend(l.book.slots[number], l.stageOf(s), kind{s.Period, s.Burst > 0, s.Global})", "l.book.slots[number], false"}},
 	},
 	{
 		Name: "refill-a-float-twice", Promise: verify.Bounded, Scenario: "sold",

@@ -161,7 +161,7 @@ func (c *checker) judgeFinality(b *book) {
 func (c *checker) judgeShutOut(b *book) {
 	for _, e := range b.calls {
 		start, _ := windowAt(b.length, e.Sent-2*edge)
-		if b.per == "" || e.Status != 429 || len(e.Named) != 1 || !e.terms.namedIn(e.Event) {
+		if b.per == "" || b.global || e.Status != 429 || len(e.Named) != 1 || !e.terms.namedIn(e.Event) {
 			continue
 		}
 		if b.bucket {
@@ -197,7 +197,7 @@ func (c *checker) judgeEmptyBuckets(b *book) {
 		lacks = max(lacks, float64(spent)-float64(max(0, e.Sent-first.Got-4*edge)*e.terms.Limit)/float64(b.length*second))
 	}
 	least := float64(e.terms.Burst - e.units)
-	if b.per == "" {
+	if b.per == "" || b.global {
 		least /= 2
 	}
 	c.test("D25 D101 a bucket says limit_reached only once it has been emptied"+b.kind(), lacks >= least, least-lacks,
