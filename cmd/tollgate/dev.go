@@ -18,6 +18,7 @@ import (
 
 	"github.com/tollgate/tollgate/internal/cli/setup"
 	"github.com/tollgate/tollgate/internal/config"
+	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper"
 	"github.com/tollgate/tollgate/internal/keeper/console"
 	"github.com/tollgate/tollgate/internal/keeper/migrate"
@@ -179,7 +180,7 @@ func (d *dev) close() {
 func (d *dev) run(ctx context.Context, log *slog.Logger, ready func() error) error {
 	nodes, ctx := errgroup.WithContext(ctx)
 	nodes.Go(func() error { return keeper.Run(ctx, d.keeper, log, console.Handler()) })
-	nodes.Go(func() error { return runGate(ctx, d.gate, log) })
+	nodes.Go(func() error { return runGate(ctx, d.gate, log, front.Listen) })
 	nodes.Go(func() error {
 		for !answers(ctx, "http://"+d.gate.HTTP+"/readyz") {
 			if ctx.Err() != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tollgate/tollgate/internal/config"
 	"github.com/tollgate/tollgate/internal/gate"
-	"github.com/tollgate/tollgate/internal/gate/front"
 	"github.com/tollgate/tollgate/internal/keeper/migrate"
 )
 
@@ -90,11 +89,11 @@ taken after every gate had stopped, or what they spent later can be spent again.
 }
 
 // runGate first converts what an earlier release left in the gate's folder. If that fails, the gate can still decide all other calls.
-func runGate(ctx context.Context, cfg config.Gate, log *slog.Logger) error {
+func runGate(ctx context.Context, cfg config.Gate, log *slog.Logger, listen func(*gate.Gate, config.Gate, *slog.Logger) (gate.Front, error)) error {
 	if err := migrate.Gate(cfg.Data); err != nil {
 		log.Error("cannot convert the counts of subjects that the last release left, so those may be refused until their windows end", "error", err)
 	}
-	return gate.Run(ctx, cfg, log, front.Listen)
+	return gate.Run(ctx, cfg, log, listen)
 }
 
 func setAside(cfg config.Keeper, version string) error {

@@ -24,6 +24,11 @@ const (
 	betweenMoves                = 10 * time.Millisecond
 	// A span that comes apart after it was moved holds memory that comes and goes, such as a growing table's. Moving it at each search would cost more than it gains.
 	moveAgainAfter = 2 * time.Minute
+
+	// A slow move can hold up the process's other threads for as long as it takes. So while those serve calls,
+	// it is followed by a pause so many times as long, and then delays only about one call in that many.
+	slowMove, restAfterSlowMove = time.Millisecond, 5000
+	longestRest                 = 2 * time.Minute
 )
 
 // Keep moves what there is, and what it grows by, until ctx ends. It needs Linux 6.7, and failure costs only speed.
@@ -31,7 +36,9 @@ const (
 // While the kernel moves a page, the process can neither touch it nor grow. That takes 0.2 ms, but
 // in a virtual machine 5 to 30 if the host has yet to back the new page. So Keep moves one at a
 // time, and first borrows a page and touches it: the kernel hands out next what it got back last.
-func Keep(ctx context.Context) {
+//
+// served returns a count that rises while anybody waits for the process.
+func Keep(ctx context.Context, served func() uint64) {
 	pagemap, err := os.Open("/proc/self/pagemap")
 	if err != nil {
 		return
@@ -54,11 +61,20 @@ func Keep(ctx context.Context) {
 			if _, lately := moved[span]; lately {
 				continue
 			}
-			if !clock.Sleep(ctx, betweenMoves) || !m.borrow() {
+			before := served()
+			if !clock.Sleep(ctx, betweenMoves) {
+				break
+			}
+			began := time.Now()
+			if !m.borrow() {
 				break
 			}
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, uintptr(span), hugePage, unix.MADV_COLLAPSE); errno == 0 {
 				pause, moved[span] = shortestPause, time.Now()
+			}
+			if took := time.Since(began); took > slowMove && served() != before {
+				clock.Sleep(ctx, min(restAfterSlowMove*took, longestRest))
+				break // the search is out of date
 			}
 		}
 	}

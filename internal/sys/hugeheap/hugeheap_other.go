@@ -5,4 +5,4 @@ package hugeheap
 import "context"
 
 // Keep does nothing here.
-func Keep(context.Context) {}
+func Keep(context.Context, func() uint64) {}
