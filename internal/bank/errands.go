@@ -1,12 +1,9 @@
 package bank
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -28,11 +25,11 @@ type errand struct {
 type errandList struct {
 	errands []errand
 	bytes   []byte
-	room    int64 // that they have taken
 }
 
-// mostLeft bounds the bytes of messages that are left, to about a millisecond of work. Beyond it readers wait in turn, and so their peers do.
-const mostLeft = 32 << 10
+// mostLeft bounds the bytes of messages that are left, to about a millisecond of work. Beyond it a reader waits, and so its peer does,
+// once it has left laneShare. Were it one message each, a backup's many small answers would fall ever further behind.
+const mostLeft, laneShare = 32 << 10, 1 << 10
 
 // leastRun is how many bytes of them are read before the lock is yielded. To pass it on, and to send what a run has written, take as long as a few messages.
 const leastRun = 8 << 10
@@ -46,11 +43,12 @@ type nodeLock struct {
 	next, nextByte int
 
 	waiters   atomic.Int32
-	room      *semaphore.Weighted // for messages in left
-	isWanted  atomic.Bool         // some errand is yet to be run
+	isWanted  atomic.Bool // some errand is yet to be run
 	hasRunner atomic.Bool
 	leftMu    sync.Mutex
 	left      errandList
+	leftBy    map[book.NodeID]int // bytes
+	taken     sync.Cond           // left has been emptied
 }
 
 // Lock waits for no more than a short run of errands, besides the other waiters.
@@ -108,11 +106,12 @@ func (l *nodeLock) leaveSettling(s *Settling, now Instant) {
 }
 
 func (l *nodeLock) leaveMessage(from book.NodeID, msg []byte, now Instant) {
-	room := int64(min(len(msg), mostLeft))
-	_ = l.room.Acquire(context.Background(), room) // that never ends
 	l.leftMu.Lock()
+	for len(l.left.bytes) >= mostLeft && l.leftBy[from] >= laneShare {
+		l.taken.Wait()
+	}
 	l.left.errands, l.left.bytes = append(l.left.errands, errand{now: now, from: from, size: len(msg)}), append(l.left.bytes, msg...)
-	l.left.room += room
+	l.leftBy[from] += len(msg)
 	l.isWanted.Store(true)
 	l.leftMu.Unlock()
 	l.runLeft()
@@ -129,9 +128,10 @@ func (n *Node) runErrands(yields bool) {
 		}
 	}
 	l.leftMu.Lock()
-	l.left, l.running = errandList{l.running.errands[:0], l.running.bytes[:0], 0}, l.left
+	l.left, l.running = errandList{l.running.errands[:0], l.running.bytes[:0]}, l.left
+	clear(l.leftBy)
 	l.leftMu.Unlock()
-	l.room.Release(l.running.room)
+	l.taken.Broadcast()
 	l.next, l.nextByte = 0, 0
 	n.runList(yields)
 }

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/internal/bank/tuning"
@@ -112,7 +110,7 @@ func NewNode(cfg Config, host Host) *Node {
 	if n.unlocked = cfg.Unlocked; n.unlocked == nil {
 		n.unlocked = func() {}
 	}
-	n.mu.node, n.mu.room = n, semaphore.NewWeighted(mostLeft)
+	n.mu.node, n.mu.leftBy, n.mu.taken.L = n, map[book.NodeID]int{}, &n.mu.leftMu
 	n.purse.empty()
 	n.teller = teller{purse: &n.purse, front: cfg.Front}
 	return n

@@ -95,6 +95,7 @@ func (b *bank) topUp(g *guest) {
 		var v tuning.View
 		switch p, maySell := b.present(e), g.noticed && !g.leaving && b.mayPass(e); {
 		case e.Bucket: // these come by the hundred thousand, and most need no view
+			e.demand.NoteLow(uint64(g.ID))
 			if units := upTo(tuning.TopUpBucket(p.left), min(p.left, r.Space)); units > 0 && maySell {
 				b.sell(g, e, p, units, r.mark)
 			}

@@ -84,10 +84,23 @@ func (d *Demand) claim(v *View) Claim {
 	case v.HasHome:
 	case d.burst > 0 && v.Now-d.burstAt < homeLasts:
 		return Claim{homePart * size, float64(d.burst), d.burstAt}
+	case d.seating(v) > 0:
+		return Claim{Size: d.seating(v)}
 	case float64(d.calls) >= usualAfter*v.Cost && float64(d.run) < max(float64(d.calls)/2, usualAfter*v.Cost): // and they are not one burst
 		return Claim{Size: v.usual()}
 	}
 	return Claim{}
+}
+
+// seating returns what a large region claims of a bucket that it uses much, so that every gate can have some. Its calls alone would need less.
+func (d *Demand) seating(v *View) float64 {
+	const much, mostPart, callsEach = 0.12, 0.68, 5
+	size, calls := v.Whole.Room, float64(v.Seats)*v.Cost
+	claim := min(mostPart*size, callsEach*calls)
+	if !v.Bucket || d.rate() < much*v.Whole.Flow || size < smallBucket*v.Cost || claim < size/4 || claim < 1.25*leastSeat*calls {
+		return 0
+	}
+	return claim
 }
 
 // usual returns what the usual region claims.
@@ -144,7 +157,8 @@ func (d *Demand) defend(v *View, own, a *Ask, o *Offer) {
 // yield raises an offer to the region's part of a claim. It keeps what its own calls need.
 func (d *Demand) yield(v *View, own, a *Ask, o *Offer) {
 	hasCalls := float64(d.calls) > 2*v.Cost
-	if d.calls = 0; a.Size == 0 || a.Burst == 0 && (hasCalls || own.Burst > 0) {
+	isOutdone := v.Bucket && a.Rate > 4*own.Rate
+	if d.calls = 0; a.Size == 0 || a.Burst == 0 && (hasCalls && !isOutdone || own.Burst > 0) {
 		return
 	}
 	size, others := v.size(v.Whole), float64(max(v.Regions-1, 1))
@@ -153,7 +167,7 @@ func (d *Demand) yield(v *View, own, a *Ask, o *Offer) {
 	}
 	kept := max(awayPart, own.Burst*burstSpare/size)
 	if a.Burst == 0 {
-		kept = (1 - usualPart) / others
+		kept = (1 - max(usualPart, a.Size/size)) / others
 	}
 	// spare returns what to give of something. Each giver gives a little more than its part of what the asker lacks.
 	spare := func(held, needs, theirs, whole float64) float64 {

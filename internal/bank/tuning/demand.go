@@ -30,6 +30,7 @@ type forecast struct {
 	pace               float32 // by which the other memories are stretched, for a slow window
 	lacks, flow        float32 // about how far the region's part of a bucket is from full, and its refill
 	lows               float32 // gates that have just said that they are low
+	lowGates           uint32  // a bit for each of those
 	calm               float32 // so many more units may be reported before the account is reviewed
 }
 

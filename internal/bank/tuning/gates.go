@@ -2,6 +2,7 @@ package tuning
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -70,10 +71,23 @@ func (d *Demand) TopUp(v *View, r Report) float64 {
 	}
 }
 
+// manyLow is from how many seats on half of them are low only if calls come to them all.
+const manyLow = 8
+
+// NoteLow is told of a gate that is low, by some number that is its own.
+func (d *Demand) NoteLow(gate uint64) {
+	if d.lows < 1 {
+		d.lowGates = 0
+	}
+	d.lowGates |= 1 << (gate % 32)
+}
+
 // Recalls reports whether a call that would be refused should wait for the gates' units.
 func (d *Demand) Recalls(v *View) bool {
 	if d.isStarved(v.Now) && (v.Bucket && v.isAmple(v.Floated) || !v.Bucket && v.Now-d.recalledAt < UnitsComeIn) {
 		return false
+	} else if v.Bucket && v.isAmple(v.Floated) && v.Seats >= manyLow && bits.OnesCount32(d.lowGates) >= min(v.Seats, 32)/2 {
+		return false // the gates have little to give back, and every call would hop until they had a float again
 	}
 	d.recalledAt = v.Now
 	return true
