@@ -24,6 +24,9 @@ type openParts struct {
 	parts  []openPart
 	rows   []openRow
 	places map[tenantHour]uint32 // in rows
+
+	// How many bytes were last packed of the changed rows, and of all. Growing to that from nothing made a quarter of a gate's garbage.
+	changedBytes, allBytes int
 }
 
 type openPart struct {
@@ -61,10 +64,11 @@ func (o *openParts) placeOf(at tenantHour) uint32 {
 	return place
 }
 
-// pack adds a row to its part, in a list that has a place for each of the open ones.
-func (o *openParts) pack(parts []*nodev1.UsagePart, row *openRow) []*nodev1.UsagePart {
+// pack adds a row to its part, in a list that has a place for each of the open ones. The list's rows are likely to take so many bytes.
+func (o *openParts) pack(parts []*nodev1.UsagePart, row *openRow, likely int) []*nodev1.UsagePart {
 	for len(parts) <= row.part {
-		parts = append(parts, &nodev1.UsagePart{Hour: int64(o.parts[len(parts)].hour)})
+		room := make([]byte, 0, min(likely*9/8/len(o.parts), reportBytes))
+		parts = append(parts, &nodev1.UsagePart{Hour: int64(o.parts[len(parts)].hour), Rows: room})
 	}
 	parts[row.part].Rows = usage.AppendRow(parts[row.part].Rows, row.tenant, row.counts)
 	return parts
@@ -72,9 +76,17 @@ func (o *openParts) pack(parts []*nodev1.UsagePart, row *openRow) []*nodev1.Usag
 
 func (o *openParts) packAll() (parts []*nodev1.UsagePart) {
 	for i := range o.rows {
-		parts = o.pack(parts, &o.rows[i])
+		parts = o.pack(parts, &o.rows[i], o.allBytes)
 	}
+	o.allBytes = bytesIn(parts)
 	return parts
+}
+
+func bytesIn(parts []*nodev1.UsagePart) (n int) {
+	for _, p := range parts {
+		n += len(p.Rows)
+	}
+	return n
 }
 
 // seal returns the parts, which have no numbers yet, and begins afresh.
@@ -115,7 +127,8 @@ func (r *Reporter) interim(all bool) (parts []*nodev1.UsagePart) {
 	if !r.mayOpenParts() {
 		return nil
 	}
-	r.drainToOpenParts(r.clock.Now(), false, func(row *openRow) { parts = r.open.pack(parts, row) })
+	r.drainToOpenParts(r.clock.Now(), false, func(row *openRow) { parts = r.open.pack(parts, row, r.open.changedBytes) })
+	r.open.changedBytes = bytesIn(parts)
 	if all {
 		parts = r.open.packAll()
 	}
