@@ -1,6 +1,6 @@
 # A record of banks
 
-**No change was lost. Two overspends were found, of which one is fixed, and so are two wrong reasons. The other, and five smaller wrong answers, are [open](#open).** Whoever made this record had written none of the product.
+**No change was lost. Two overspends were found, of which one is fixed, and so are two wrong reasons. The other, and five smaller wrong answers, were [open](#open).** That overspend and the first and fourth of those [have since been fixed](../decisions/rows-and-seats.md#wrong-answers-that-were-mended-with-these). Whoever made this record had written none of the product.
 
 These are 17 runs on real processes, with 4,863,502 calls and 494 faults. Each ran for two to three minutes at about 1,500 to 3,000 calls a second, so none says anything of the full rate. Three or four ran at once on twelve shared cores.
 

@@ -1,6 +1,6 @@
 # C20: `limit_reached` went by a limit of a later version
 
-**What was left of it is open with [banks](../decisions/banks.md) too:** a call that hops as a raise arrives names the version from before its hop. The last commit that has the code below is e73d2632.
+**What was left of it [is fixed](../decisions/rows-and-seats.md#wrong-answers-that-were-mended-with-these),** unless a call is held up between its decision and its charge for as long as a raise takes to be drawn and sold. The last commit that has the code below is e73d2632.
 
 **Fixed.** A 429 said `limit_reached`, and named a version whose limit was 4,590, when 3,533 had been spent. The next version lowered the limit to 2,550.
 

@@ -100,6 +100,7 @@ Each page opens with its decision and whether that still stands.
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
 | [banks-in-trouble](banks-in-trouble.md) | Hops that are given up, late seals, dead keepers and hand-overs |
 | [global-subjects](global-subjects.md) | A subject's limit over all regions: shares by formula, which follow its calls |
+| [rows-and-seats](rows-and-seats.md) | What an idle tenant costs, how gates join and stop, and what an heir keeps of a small bucket |
 | [bank-simulation](bank-simulation.md) | The adversary that plays the real banks, and the bugs that it found |
 | [bank-tuning](bank-tuning.md) | Regions trade by what a unit is worth, and how near 99.99% any escrow can come |
 | [banks-under-load](banks-under-load.md) | Why banks collapsed at the full rate, and what each remedy gained |

@@ -1,6 +1,6 @@
 # What banks do while something is late
 
-**A sale is final only once its gate confirms it. A late seal gives each holder the least of the old and new terms. Fleeting limits do not wait for keepers, and a hand-over moves no units.** All of it stands.
+**A sale is final only once its gate confirms it. A late seal gives each holder the least of the old and new terms. Fleeting limits do not wait for keepers, and a hand-over moves no units.** All of it stands. [A later page](rows-and-seats.md#a-banks-death) has what has since been done about a bank's death.
 
 Each problem below first failed a test in `lab/banksim`, and the figures are from there unless they say otherwise. Only the chosen option of each was built, so the reasons against the others are by argument.
 
