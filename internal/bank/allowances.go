@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
 )
 
 // A hop costs several times as much as a call. So a bank that counts many subjects lets its gates pay for those that are far from
@@ -16,9 +17,11 @@ import (
 //   - A gate that is lost with a permit counts as a crash, after which every subject owes one slack.
 
 type allowing struct {
-	allowAbove int // subjects in a heartbeat
-	counted    int
-	isBusy     bool
+	allowAbove  int // subjects in a heartbeat
+	counted     int
+	countedFrom time.Duration
+	beat        book.Time
+	isBusy      bool
 
 	closures  []closure // by slotOf; nil until one is needed
 	offers    draft     // allowances, which wait for the beat
@@ -47,11 +50,12 @@ type offer struct {
 
 // permitting is a guest's part.
 type permitting struct {
-	joined  uint64    // the round that made room for it; zero until it has been sent the closures
-	until   book.Time // of its last permit
-	sentAt  time.Duration
-	serial  uint32 // of its last chits, like givenUp
-	givenUp book.Time
+	isJoined bool      // it has been sent the closures
+	round    uint64    // that makes room for it
+	until    book.Time // of its last permit
+	sentAt   time.Duration
+	serial   uint32 // of its last chits, like givenUp
+	givenUp  book.Time
 }
 
 const (
@@ -182,14 +186,22 @@ func (v *vault) noteCrash(until book.Time) {
 	v.crashes = append(v.crashes[max(len(v.crashes)+1-mostCrashes, 0):], until)
 }
 
-// weighLoad is called once a heartbeat.
-func (b *bank) weighLoad() {
-	b.isBusy, b.counted = b.counted >= b.allowAbove || b.isBusy && b.counted > b.allowAbove/4, 0
+// isPermitsDue reports whether a beat has begun, or the bank has just become busy. It does not wait for a tick, which a flood of hops makes late.
+func (b *bank) isPermitsDue() bool {
+	wasBusy, beat, isWeighed := b.isBusy, b.time/tuning.MailEvery, b.awake-b.countedFrom >= heartbeat
+	if b.isBusy = b.counted >= b.allowAbove || b.isBusy && (!isWeighed || b.counted > b.allowAbove/4); isWeighed {
+		b.counted, b.countedFrom = 0, b.awake
+	}
+	isDue := b.isBusy != wasBusy || beat != b.beat || isWeighed
+	b.beat = beat
+	return isDue && b.time != 0
 }
 
-// tendPermits is called once a beat. Gates come and go only once the allowances from before the last loss have ended, so that
-// no more than a slack can be lost under one.
+// tendPermits lets gates come and go only once the allowances from before the last loss have ended, so that no more than a slack can be lost under one.
 func (b *bank) tendPermits() {
+	if !b.isPermitsDue() {
+		return
+	}
 	wants := func(g *guest) bool { return b.isBusy && !b.isQuiet && b.wantsSeat(g) && b.seatOf(g.ID) != nil }
 	ways := 0
 	b.chitsFrom = b.time
@@ -200,14 +212,16 @@ func (b *bank) tendPermits() {
 		if g.mayHaveChits() {
 			b.chitsFrom = min(b.chitsFrom, g.acked.at)
 		} else if !wants(g) {
-			g.permit.joined = 0
+			g.permit.isJoined = false
 			continue
 		}
 		ways++
 	}
 	isCalm := b.time > b.lostAt+allowanceLasts
 	if ways != b.ways && isCalm {
-		b.ways, b.waysRound = ways, b.lastNotice+1
+		if b.ways, b.waysRound = ways, 0; b.hasPermits { // which are yet to shrink
+			b.waysRound = b.lastNotice + 1
+		}
 		number(b.written.add(waysKind), &ways)
 	}
 	b.written.join(&b.offers)
@@ -216,13 +230,14 @@ func (b *bank) tendPermits() {
 		b.sendNotices() // closures come before the permits
 	}
 	for _, g := range b.guests {
-		if p := &g.permit; wants(g) && p.joined == 0 && isCalm {
-			p.joined = b.waysRound
+		if p := &g.permit; wants(g) && !p.isJoined && isCalm {
+			p.isJoined, p.round = true, b.waysRound
 			b.repeatClosures(g)
 		}
-		if p := &g.permit; wants(g) && p.joined != 0 && b.hasHeard(p.joined) {
+		if p := &g.permit; wants(g) && p.isJoined && b.hasHeard(p.round) {
 			p.until, p.sentAt = min(b.time+permitLasts, b.book.Horizon()), b.awake
 			(&permit{b.time, p.until, p.serial}).code(g.later.add(permitKind))
+			b.isHurried = true
 		}
 	}
 	b.hasPermits = slices.ContainsFunc(b.guests, (*guest).mayHaveChits)

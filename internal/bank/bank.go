@@ -305,7 +305,6 @@ func (b *bank) tick() (more bool) {
 		b.tendParked()
 		b.tendTransits()
 		b.tendSubjects()
-		b.weighLoad()
 		b.forgetTickets(b.time - 2*b.tolerance)
 		b.tendReports()
 		b.sendWatched()
@@ -317,7 +316,6 @@ func (b *bank) tick() (more bool) {
 	b.tendHeldHops()
 	b.tendStakes()
 	more = b.endWork()
-	b.tendPermits()
 	more = b.tendBackups() || more
 	more = b.stock() || more
 	more = b.tendVacating() || more
@@ -330,6 +328,7 @@ func (b *bank) tick() (more bool) {
 
 // settle finishes what can be finished, and sends what may leave.
 func (b *bank) settle() {
+	b.tendPermits()
 	b.endRounds()
 	if b.stirred.any {
 		changed := b.stirred
