@@ -17,11 +17,12 @@ type Table struct {
 	// A row's debt is by how much its mark is above paid. No mark is above top. All three wrap round.
 	paid, top uint64
 
-	segments []segment // one, or manySegments
-	seed     uint64    // chooses a subject's segment
-	size     int64     // of all segments together, in rows
-	round    uint32    // a segment that was found to be full is not looked through again until this has changed
-	memory   *Memory
+	lone   [1]segment // is here, so that it costs no miss of the cache
+	many   []segment  // in place of that once the table is split
+	seed   uint64     // chooses a subject's segment
+	size   int64      // of all segments together, in rows
+	round  uint32     // a segment that was found to be full is not looked through again until this has changed
+	memory *Memory
 
 	nextToTidy uint32
 	tidyAt     int64
@@ -75,8 +76,8 @@ func (m *Memory) allows(size, more int64) bool {
 
 // New returns an empty table.
 func New(m *Memory) Table {
-	r := Table{segments: make([]segment, 1), seed: ^m.seed, round: 1, memory: m}
-	r.resize(&r.segments[0], leastRows)
+	r := Table{seed: ^m.seed, round: 1, memory: m}
+	r.resize(&r.segments()[0], leastRows)
 	return r
 }
 
@@ -107,11 +108,18 @@ func scatter(subject, seed uint64, n int) int {
 	return int(place)
 }
 
-func (r *Table) segmentOf(subject uint64) *segment {
-	if len(r.segments) == 1 {
-		return &r.segments[0]
+func (r *Table) segments() []segment {
+	if r.many == nil {
+		return r.lone[:]
 	}
-	return &r.segments[scatter(subject, r.seed, len(r.segments))]
+	return r.many
+}
+
+func (r *Table) segmentOf(subject uint64) *segment {
+	if r.many == nil {
+		return &r.lone[0]
+	}
+	return &r.segments()[scatter(subject, r.seed, len(r.segments()))]
 }
 
 // A Place is where a subject's debt is kept, or can be. It is good until the table next changes.
@@ -160,7 +168,7 @@ func (r *Table) MakeRoom(p Place, subject uint64, insist bool) (Place, bool) {
 	size := max(sizeFor(debts), len(s.rows)) // what it needed once, it will most likely need in the next window
 	mayGrow := insist || r.memory.allows(r.size, int64(size-len(s.rows)))
 	switch {
-	case mayGrow && size > splitAt && len(r.segments) == 1:
+	case mayGrow && size > splitAt && len(r.segments()) == 1:
 		r.split()
 	case mayGrow:
 		r.resize(s, size)
@@ -211,11 +219,11 @@ func (r *Table) Address(subject uint64) prefetch.Address {
 }
 
 // Segments returns how many segments the table has. That rises once at most, and subjects then move between them.
-func (r *Table) Segments() int { return len(r.segments) }
+func (r *Table) Segments() int { return len(r.segments()) }
 
 // Each calls see for each subject of a segment that has a debt.
 func (r *Table) Each(segment int, see func(subject uint64, debt int64)) {
-	for _, row := range r.segments[segment].rows {
+	for _, row := range r.segments()[segment].rows {
 		if debt := r.debtOf(&row); debt > 0 {
 			see(row.subject, debt)
 		}
@@ -257,16 +265,16 @@ func (r *Table) insert(s *segment, row row) {
 }
 
 func (r *Table) split() {
-	old := r.segments[0].rows
+	old := r.segments()[0].rows
 	r.Free()
-	r.segments = make([]segment, manySegments)
+	r.lone[0], r.many = segment{}, make([]segment, manySegments)
 	for i := range old {
 		if r.debtOf(&old[i]) != 0 {
 			r.segmentOf(old[i].subject).used++
 		}
 	}
-	for i := range r.segments {
-		r.resize(&r.segments[i], sizeFor(int(r.segments[i].used)))
+	for i := range r.segments() {
+		r.resize(&r.segments()[i], sizeFor(int(r.segments()[i].used)))
 	}
 	for i := range old {
 		if r.debtOf(&old[i]) != 0 {
@@ -282,8 +290,8 @@ func (r *Table) Tidy(now int64) {
 	if r.round++; now < r.tidyAt {
 		return
 	}
-	r.tidyAt, r.nextToTidy = now+eachRowEvery/int64(len(r.segments)), (r.nextToTidy+1)%uint32(len(r.segments))
-	if s := &r.segments[r.nextToTidy]; len(s.rows) > ownRows {
+	r.tidyAt, r.nextToTidy = now+eachRowEvery/int64(len(r.segments())), (r.nextToTidy+1)%uint32(len(r.segments()))
+	if s := &r.segments()[r.nextToTidy]; len(s.rows) > ownRows {
 		if size := sizeFor(r.debtsIn(s)); 4*size < len(s.rows) {
 			r.resize(s, 2*size)
 		}
