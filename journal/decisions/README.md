@@ -107,6 +107,7 @@ Each page opens with its decision and whether that still stands.
 | [banks-messages](banks-messages.md) | What hops cost and wait for, and why edges set the tail of `plans` |
 | [stolen-banks](stolen-banks.md) | What a stolen gate key can do through the banks' commands and mail, and the bounds on that |
 | [unknown-plans](unknown-plans.md) | Refusing a rule that restricts a plan which does not exist |
+| [credits](credits.md) | Named meters, a prepaid balance as one endless window, and a parent's limits |
 | [operating-banks](operating-banks.md) | Seeing where units are, reports of spending, reopening, and retiring a region |
 | [held-calls](held-calls.md) | Holding a call for its units, or for an edge to pass |
 | [own-costs](own-costs.md) | Calls that name their own costs, and limits by pattern |
