@@ -38,6 +38,10 @@ type teller struct {
 	stalls  stalls // stalls.go
 	stalled uint16 // as of the last tick
 
+	// It has so many milliseconds' worth of reports on lasting windows to send, as of creditedAt.
+	lastingCredit float64
+	creditedAt    time.Duration
+
 	departure departure
 	swept     uint32  // in givingBack: the accounts below this have been
 	legacy    *legacy // what the last start could not give back
@@ -108,6 +112,8 @@ func (t *teller) tick(now Instant) (more bool) {
 		return false
 	}
 	t.sendUnsent(now)
+	t.lastingCredit = min(t.lastingCredit+(now.Awake-t.creditedAt).Seconds()*1000, float64(2*tuning.Beat.Milliseconds()))
+	t.creditedAt = now.Awake
 	t.fetchAll(t.low)
 	for _, id := range t.low {
 		if c := t.cells.at(id); c.isLow { // unless a hop has said so since
@@ -117,7 +123,10 @@ func (t *teller) tick(now Instant) (more bool) {
 	for t.low = t.low[:0]; t.dueReports(now.Wall) != nil && !t.out.full(); {
 		due := make([]uint32, 0, sliceSize)
 		for t.dueReports(now.Wall) != nil && len(due) < cap(due) {
-			due = append(due, t.dueReports(now.Wall).pop().account)
+			q := t.dueReports(now.Wall)
+			if due = append(due, q.pop().account); q == &t.lasting {
+				t.lastingCredit -= tuning.LastingReportsApart(t.seats())
+			}
 		}
 		t.fetchAll(due)
 		for _, id := range due {
@@ -135,13 +144,13 @@ func (t *teller) tick(now Instant) (more bool) {
 
 // dueReports returns a queue whose first report is due, or nil.
 func (t *teller) dueReports(now book.Time) *queue[use] {
-	isDue := func(q *queue[use], after book.Time) bool {
-		return q.len() > 0 && book.Time(uint32(now)-q.front().since) >= after
+	isDue := func(q *queue[use]) bool {
+		return q.len() > 0 && book.Time(uint32(now)-q.front().since) >= tuning.ReportAfter
 	}
 	switch {
-	case isDue(&t.used, tuning.ReportAfter):
+	case isDue(&t.used):
 		return &t.used
-	case isDue(&t.lasting, tuning.ReportLastingAfter(t.lasting.len(), t.seats())):
+	case isDue(&t.lasting) && t.lastingCredit > 0:
 		return &t.lasting
 	}
 	return nil

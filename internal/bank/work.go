@@ -43,7 +43,7 @@ const (
 	longestWork = 3 * time.Millisecond
 	// A bank is behind if its errands have not run out for so long, and through so many runs. What a stall has left takes fewer.
 	behindAfter, behindRuns       = 30 * time.Millisecond, 16
-	strainLasts, strainRemembered = 300 * time.Millisecond, 10 * time.Minute
+	strainLasts, strainRemembered = 300 * time.Millisecond, 3 * time.Second
 )
 
 // notePace is told whether any errands are left.

@@ -19,7 +19,7 @@ const (
 	// leastSeat is the fewest calls that a bucket's float must give each gate.
 	leastSeat = 2
 	// A bucket of under smallBucket calls is traded at every clump, and each trade changes its float. From severalSeats on that costs
-	// the bank more than hops would, though fewer calls wait. So one that has been strained keeps it in the pool.
+	// the bank more than hops would, though far fewer calls wait. So a bank keeps it in the pool only while it is strained.
 	smallBucket, severalSeats = 100, 4
 	// lately is the part of a long window's slow count that is of the last eight seconds, if calls are steady.
 	lately = 0.4
@@ -42,12 +42,9 @@ func LowLevel(units float64, seats int) float32 {
 	return float32(units * lowPart)
 }
 
-// ReportLastingAfter is ReportAfter for a window of over 10 s, at a gate that has so many to report on. It spreads those out if the bank would get too many.
-// A gate that runs low still says so at once, so what the bank has yet to hear of is never more than the gates were given.
-func ReportLastingAfter(accounts, seats int) book.Time {
-	const mostPerMilli = 10
-	return min(max(book.Time(accounts*seats/mostPerMilli), ReportAfter), 15*ReportAfter)
-}
+// LastingReportsApart returns the milliseconds that a gate leaves between its reports on windows of over 10 s, so that a bank gets 20,000 a second at most.
+// One that runs low still says so at once. So what the bank has yet to hear of is never more than the gates were given.
+func LastingReportsApart(seats int) float64 { return float64(seats) / 20 }
 
 // TopUpBucket returns how many units of a bucket's pool to sell a gate that is low.
 func TopUpBucket(pool float64) float64 { return pool * topPart }

@@ -37,7 +37,7 @@ type View struct {
 	Cost             float64
 	HasHome, IsHome  bool // a declared one
 	IsStrained       bool // the bank has just had more work than time
-	WasStrained      bool // or has in the last minutes
+	WasStrained      bool // or has in the last seconds
 	Seats, Regions   int
 
 	// A window's Flow is in units of a whole window, and a bucket's in units a millisecond.
