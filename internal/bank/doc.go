@@ -14,6 +14,7 @@
 // The rest is the bank's pool. Most calls are paid from a purse. One that finds too little there hops to the bank.
 //
 // A limit for each subject has no float. The bank counts each subject (subjects.go), or holds a stake in it if the limit is global (stakes.go).
+// Its calls hop, but for those that a busy bank lets gates pay for (allowances.go).
 //
 // A prepaid balance is one window that never ends, all of whose units come from its reserve (book/credits.go).
 //

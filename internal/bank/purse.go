@@ -305,7 +305,8 @@ func (p *purse) explain(ch *Charge, t book.Time) {
 			continue
 		}
 		if item.PerSubject {
-			if emptyFor, ch.AtEdge = max(emptyFor, 1000), false; item.isSpent {
+			a := p.book.Account(item.Account)
+			if emptyFor, ch.AtEdge = max(emptyFor, either(a != nil && a.Global, tuning.UnitsComeIn, 1000)), false; item.isSpent {
 				reachedFor = max(reachedFor, item.RefillIn, 1)
 			}
 			continue
