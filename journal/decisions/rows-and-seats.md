@@ -73,3 +73,12 @@ A keeper now waits 3 s for an heir's first word, where it waited 1 s, unless the
 | `limit_reached` came at 2,499 of 2,500. | A loan that crossed a window's start was rounded down by itself. | The receiver credits what its own share gains. The simulation had excused two units, and 6,500 seeds pass with none. A unit can still be lost if the receiver lends to the same region in that moment. |
 
 Seeds 6480 and 5611 of [the simulation](bank-simulation.md#still-wrong) no longer reach their bugs, even at the commit that recorded them. We changed the code by their descriptions, and have no test of either.
+
+## What a fault forfeits
+
+One run of `spendable` on three busy cores met every bar of `crash-loop`, and missed one tenant of 135 in each of `power-cut` and `kill-all-gates`. Both had just sent a burst.
+
+- A home had drawn twice what it seemed to lack, and its power cut took 1,978 of 20,000. A draw is now only what is lacking. The simulation lost 740 there and now keeps within 600, and admits as much of `real`.
+- Gates keep the top-ups of a burst that is over, and lost 37 of 1,000 where 32 are allowed. That is open. Smaller top-ups gained only 2 units in simulation, so it needs a recall once an account has gone quiet.
+
+A window that begins while every node is dead is still dealt to the dead lines. To deal it anew, keepers would have to agree on the last horizon from before the outage, and give no proof until the log had that. We did not build it.

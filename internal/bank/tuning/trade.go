@@ -230,7 +230,7 @@ func (d *Demand) draw(v *View, has float64) float64 {
 		return 0
 	}
 	d.drewAt = v.Now
-	return min(max(v.Base.Flow, 2*(floor-has), 20*v.Cost), v.Reserve)
+	return min(max(v.Base.Flow, floor-has, 20*v.Cost), v.Reserve)
 }
 
 // Drew notes that the log has granted units.
