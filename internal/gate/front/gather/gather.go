@@ -18,8 +18,8 @@ import (
 	"github.com/tollgate/tollgate/internal/policy"
 )
 
-// refusalsPerDecision cost about the same. Most of a refusal is reading it from the socket and writing it back.
-const refusalsPerDecision = 12
+// refusalsPerDecision cost two or three decisions, as on the stream. Most of a refusal is reading it from the socket and writing it back.
+const refusalsPerDecision = 24
 
 // A Codec reads a dialect's calls and writes its answers, for one goroutine at a time.
 type Codec interface {

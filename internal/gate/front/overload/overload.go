@@ -42,7 +42,7 @@ const (
 	longestStep = 10 * time.Millisecond
 	// sampleEvery is the mean number of calls for each that is counted towards its tenant's rank.
 	// While some are shed, they go by several times as fast.
-	sampleEvery, sampleEveryWhileShedding = 8, 32
+	sampleEvery, sampleEveryWhileShedding = 8, 128
 	// keptForOrdinary is how many of the decisions that refusals have earned only an ordinary call may take.
 	keptForOrdinary = 32
 )
@@ -56,8 +56,8 @@ const (
 //		if pressed { s.Learn(credential, verdict) }
 type Shedder struct {
 	Tenants *Tenants // the listener's
-	// RefusalsPerDecision is how many refusals cost the listener as much as one decision. So many earn a decision,
-	// however late: under any flood half of the time goes to deciding, and flow control holds back the rest.
+	// RefusalsPerDecision is how many refusals earn a decision, however late. So under any flood a part of the time
+	// goes to deciding, and flow control holds back the rest. That part is a half if so many cost as much as one decision.
 	RefusalsPerDecision int
 
 	began    time.Duration        // the last turn under pressure, on the listener's workClock

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	refusalsPerDecision = 14   // which cost about the same
+	refusalsPerDecision = 32   // which cost about three decisions. With fewer, a gate at six times its capacity answers seconds late.
 	maxShed             = 1024 // calls, between two readings of the clock
 )
 
