@@ -25,13 +25,15 @@ type bursts struct {
 	// A peak is a run that is well above the rate. It is a burst if the calls that follow it are not.
 	peak, beforePeak, sincePeak, burst float32
 	peakAt, burstAt, claimedAt         book.Time
+	claimsInVain                       uint8
 }
 
 const (
-	runLasts    = 3000
-	steadyAfter = 400 // a run that keeps gates low for so long is no fan-out
-	homeLasts   = 25 * 3600_000
-	claimEvery  = 30_000
+	runLasts               = 3000
+	steadyAfter            = 400 // a run that keeps gates low for so long is no fan-out
+	homeLasts              = 25 * 3600_000
+	claimEvery             = 30_000
+	seatingAgain book.Time = 700 // doubled for each claim that has been made in vain
 
 	// leastClaimed is the fewest calls that a limit must hold to have a home, or a bucket a usual region. Below that, any clump looks like a burst.
 	leastClaimed = 90
@@ -118,7 +120,15 @@ func (d *Demand) claims(v *View, a *Ask) bool {
 	if !v.lends() {
 		has = a.Units.Has
 	}
-	return has < 0.97*a.Size && v.Now-d.claimedAt > claimEvery
+	every := book.Time(claimEvery)
+	if a.Burst == 0 && a.Size == d.seating(v) { // a busy bank may have dropped the last, and every call hops meanwhile
+		every = min(seatingAgain<<d.claimsInVain, every)
+	}
+	if has >= 0.97*a.Size {
+		d.claimsInVain = 0
+		return false
+	}
+	return v.Now-d.claimedAt > every
 }
 
 // calmFor returns how many units gates that are not low may report, before a claim may have to be made.

@@ -21,7 +21,7 @@ type Ask struct {
 // IsUrgent reports whether an ask is of a busy account. A bank that is behind weighs those first, since each would flood its region with hops.
 func (a *Ask) IsUrgent() bool {
 	const busy = 0.03 // units a millisecond
-	return a.Rate > busy
+	return a.Rate > busy || a.Size > 0 && a.Rate > busy/3
 }
 
 // An Offer is what one region gives another.
@@ -126,7 +126,7 @@ func (d *Demand) asks(v *View, a *Ask) (whom Regions, later bool) {
 		return 0, wants && (claims || a.Cost > 0) && !d.isStarved(v.Now)
 	}
 	if d.askedAt, d.price, d.wasShort, d.wasRefusing = v.Now, float32(price), isShort, a.Cost > 0; claims {
-		d.claimedAt = v.Now
+		d.claimedAt, d.claimsInVain = v.Now, min(d.claimsInVain+1, 6)
 	}
 	switch whom = everybody; {
 	case claims || a.Cost > 0:
