@@ -32,7 +32,6 @@ func TestALimitThatBeginsToBeEnforcedHoldsAtOnce(t *testing.T) {
 		for way, before := range map[string]func(r region){
 			"in one edit":               func(r region) { r.put(asShadow(high)) },
 			"just after it was lowered": func(r region) { r.put(asShadow(high)); r.put(asShadow(low)) },
-			"after it was deleted":      func(r region) { r.apply(nil, func() { r.ledger.Delete(1) }) },
 		} {
 			inRegion(t, kind+" "+way, func(r region) {
 				before(r)
@@ -54,6 +53,12 @@ func TestALimitThatBeginsToBeEnforcedHoldsAtOnce(t *testing.T) {
 		r.put(&tollgatev1.Limit{Limit: 900_000, WindowSeconds: 86400})
 		r.gate.wantIn(policy.Allowed, 0, aHop)
 	}, &tollgatev1.Limit{Limit: 1_000_000, WindowSeconds: 86400, Shadow: true})
+
+	inRegion(t, "nor if it is put back lower, which is a lowering like any other", func(r region) {
+		r.apply(nil, func() { r.ledger.Delete(1) })
+		r.put(&tollgatev1.Limit{Limit: 800, WindowSeconds: 1})
+		r.gate.wantIn(policy.Allowed, 0, aHop)
+	}, &tollgatev1.Limit{Limit: 900, WindowSeconds: 1})
 
 	inRegion(t, "nor if it is the same", func(r region) {
 		r.put(&tollgatev1.Limit{Limit: 900, WindowSeconds: 1})

@@ -20,8 +20,8 @@ type Ledger struct {
 
 	index uint64           // of the entry being applied
 	seal  *nodev1.BookSeal // that entry's, if it has sealed anything
-	// newSlots are those that the entry has made, and justDeleted the accounts that it has deleted.
-	newSlots, justDeleted map[uint32]bool
+	// newSlots are those that the entry has made.
+	newSlots map[uint32]bool
 
 	alerts []Alert // that have yet to be taken
 
@@ -31,7 +31,7 @@ type Ledger struct {
 
 // NewLedger returns the ledger of an empty log.
 func NewLedger() *Ledger {
-	return &Ledger{book: New(), weights: map[string]uint32{}, newSlots: map[uint32]bool{}, justDeleted: map[uint32]bool{}, unpublished: map[rowKey]bool{}, unsaved: map[rowKey]bool{}}
+	return &Ledger{book: New(), weights: map[string]uint32{}, newSlots: map[uint32]bool{}, unpublished: map[rowKey]bool{}, unsaved: map[rowKey]bool{}}
 }
 
 // Book returns the ledger's own book, which has no horizon until it is given one. The caller must not Apply to it.
@@ -53,7 +53,6 @@ func (l *Ledger) Begin(e Entry) {
 	b := l.book
 	l.index = e.Index
 	clear(l.newSlots)
-	clear(l.justDeleted)
 	if e.Epoch != b.epoch && !b.isCarriedPast(e.Epoch) {
 		l.enterEpoch(e)
 	}
@@ -283,7 +282,7 @@ func (l *Ledger) edit(id uint32, next stage) {
 	if a.Created == l.index && !l.book.IsCarried(&a) {
 		steps = l.beginWith(next)
 	} else {
-		l.noteEnforcement(id, p.steps.last())
+		l.noteEnforcement(p.steps.last())
 		steps, changed = l.extend(p.steps, next, kind{a.Period, a.Bucket, a.Global})
 	}
 	if changed || a.deleted {
@@ -342,7 +341,7 @@ func (l *Ledger) Follows(id uint32) uint32 {
 // Delete returns when it retires: its ID and its limit may then go to new accounts, which begin with nothing spent.
 func (l *Ledger) Delete(id uint32) (retires Time) {
 	a, p := l.book.accounts[id], l.book.past(id)
-	a.deleted, l.justDeleted[id] = true, l.justDeleted[id] || !a.deleted
+	a.deleted = true
 	l.setAccount(id, a, p)
 
 	lastUse := l.book.time.Add(earliestUse) // by which every node has heard, or has lost its lease

@@ -19,7 +19,7 @@ type stage struct {
 	births bool
 	// relic is set if the stage is kept only because it dealt a window that is still open, or was its highest. What followed it may be missing.
 	relic bool
-	// unenforced is set if the limit is a shadow, or was one or had been deleted as the stage ended (sudden.go).
+	// unenforced is set if the limit is a shadow, or was one as the stage ended (sudden.go).
 	unenforced bool
 }
 

@@ -1,7 +1,7 @@
 package book
 
-// A lowering is due Lead after its edit, and the old limit holds until then. But a shadow, or a limit that was deleted, had no limit
-// that callers knew of. So a lowering that follows one is sudden: a gate that knows of it refuses calls while more may be dealt than it allows.
+// A lowering is due Lead after its edit, and the old limit holds until then. But a shadow had no limit that callers knew of.
+// So a lowering that follows one is sudden: a gate that knows of it refuses calls while more may be dealt than it allows.
 
 // suddenDue returns when the last sudden step is due, or zero.
 func (tl timeline) suddenDue() Time {
@@ -47,12 +47,10 @@ func (b *Book) IsOverdealt(id uint32, t Time) bool {
 }
 
 // noteEnforcement marks the last step of an account that is about to be edited, if its limit has not been enforced.
-// A limit that one entry deletes and puts back has been.
-func (l *Ledger) noteEnforcement(id uint32, last *step) {
+func (l *Ledger) noteEnforcement(last *step) {
 	if last.slot != 0 {
 		last.unenforced = l.wasUnenforced(last.slot)
 	}
-	last.unenforced = last.unenforced || l.book.accounts[id].deleted && !l.justDeleted[id]
 }
 
 // wasUnenforced reports whether a slot is a shadow, or was until its latest step, which is not yet due.
