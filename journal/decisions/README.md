@@ -98,6 +98,7 @@ Each page opens with its decision and whether that still stands.
 |---|---|
 | [banks](banks.md) | One bank in each region, and gates that hold only floats, and how that compares with the design that it replaced |
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
+| [settlement](settlement.md) | Tickets that carry their holds, a bit for each at the bank, debts, and open calls |
 | [banks-in-trouble](banks-in-trouble.md) | Hops that are given up, late seals, dead keepers and hand-overs |
 | [global-subjects](global-subjects.md) | A subject's limit over all regions: shares by formula, which follow its calls |
 | [rows-and-seats](rows-and-seats.md) | What an idle tenant costs, how gates join and stop, and what an heir keeps of a small bucket |
