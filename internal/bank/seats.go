@@ -179,7 +179,8 @@ func (b *bank) beginStocking() bool {
 		return false
 	}
 	for _, g := range b.guests {
-		if s := b.seatOf(g.ID); g.stock == unstocked && s != nil {
+		hasHorizon := g.acked.at+shortLease >= b.time // or else it could open no window, and would drop the units
+		if s := b.seatOf(g.ID); g.stock == unstocked && s != nil && hasHorizon {
 			g.stock, b.isStocking, b.nextToStock, b.stockedBy = beingStocked, true, 0, max(b.stockedBy, s.from)
 		}
 	}

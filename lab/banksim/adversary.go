@@ -25,7 +25,6 @@ type history struct {
 	backup *backup
 	// forfeits is set once something has happened that may lose units.
 	forfeits bool
-	lastStop time.Duration // when a stop last began
 	retiring [regions]bool
 	settles  bool // most of its limits have holds
 }
@@ -313,7 +312,6 @@ func (h *history) stopCleanly(p *process, restarts bool) {
 	if p.stopping || p.dead {
 		return
 	}
-	h.lastStop = h.now
 	down := pick(h.world, 0, h.spell()/2)
 	p.stop(20*time.Second, func(cleanly bool) {
 		// A log that has only just come back may have been too slow. The node then leaves a file, and still may lose nothing.

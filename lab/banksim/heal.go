@@ -171,7 +171,7 @@ func (d *drain) check() {
 			d.failf("stranded: %v paid %d in a fresh window", a, got.named)
 		}
 	case w.End < d.wall() && w.End.Sub(max(w.Start, d.began)) < 10*time.Second:
-	case (d.forfeits || a.unswept) && w.Start < d.began.Add(-5*time.Second):
+	case d.forfeits && w.Start < d.began.Add(-5*time.Second):
 	case lost > 0 && lost <= a.excess && w.Start < d.began:
 	case lost > 0:
 		d.failf("stranded: %v paid %d, and %d at edges", a, got.named, got.edge)

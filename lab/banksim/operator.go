@@ -41,7 +41,6 @@ func (h *history) create(int) {
 	h.log.submit(func() {
 		a.id, a.created, a.epoch = h.log.ledger.NextID(), h.log.index(), h.log.epoch
 		a.steps = []step{{terms: t, index: a.created, sealed: true}}
-		a.unswept = !a.isBalance() && h.lastStop > h.log.time.Sub(h.origin)-book.Lead
 		spec := a.spec(t)
 		if spec.Home = home; planned {
 			a.slot = h.putPlan(a, t)

@@ -78,3 +78,16 @@ func TestANewGateIsReadyBeforeALeaseIsOverAndCostsNoCall(t *testing.T) {
 	})
 	r.play(r.draw(10 * time.Second))
 }
+
+func TestAGateIsStockedOnlyOnceItCanOpenWindows(t *testing.T) {
+	const limit = 20_000
+	r := story([]int{2}, window(limit, time.Hour))
+	r.runFor(time.Millisecond) // so that the last beat has passed
+	p := r.world.start(0, gate)
+	r.log.feed(0)
+	p.unfedUntil = r.now + 3*time.Second
+	r.runFor(5 * time.Second)
+	if paid := r.spendAll(r.bankOf(0), 0); paid != limit || !p.node.Ready() {
+		t.Errorf("%d of %d were paid, and the gate is ready: %v", paid, limit, p.node.Ready())
+	}
+}

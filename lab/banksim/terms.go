@@ -14,8 +14,6 @@ type account struct {
 	epoch   uint64 // of that entry
 	period  book.Period
 	bucket  bool
-	// unswept is set if a gate stopped before it had heard of the account, though it had a seat at its birth. Its part is lost.
-	unswept bool
 	shadow  bool
 	deleted uint64 // the entry that deleted it, until it is put back
 	// reopened is the entry that last reopened it. zeroings counts those after which subjects have had their limits afresh.
