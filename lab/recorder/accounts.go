@@ -36,6 +36,14 @@ var (
 )
 
 func playAccounts(c *cluster) {
+	c.playAmidBankFaults(accountLife, func(ctx context.Context, p *player, lines []*line, n uint64) {
+		h := &history{author: &author{Rand: rand.New(rand.NewPCG(*seed, n)), tenant: fmt.Sprint("account-", n)}, p: p, lines: lines}
+		h.playAccount(ctx, accountShapes[n%uint64(len(accountShapes))])
+	}, func(*player) {})
+}
+
+// playAmidBankFaults plays one tenant after another in each lane, under the faults of -amid. It calls afterwards once all are mended.
+func (c *cluster) playAmidBankFaults(life time.Duration, tenant func(context.Context, *player, []*line, uint64), afterwards func(*player)) {
 	var kinds []string
 	for name := range strings.SplitSeq(*amid, ",") {
 		if bankFaults[name] == nil {
@@ -69,16 +77,15 @@ func playAccounts(c *cluster) {
 	var begun atomic.Uint64
 	for range *lanes {
 		all.Go(func() {
-			for sleep(beginning, ms(0, int(accountLife.Milliseconds()))); beginning.Err() == nil; {
-				n := begun.Add(1)
-				h := &history{author: &author{Rand: rand.New(rand.NewPCG(*seed, n)), tenant: fmt.Sprint("account-", n)}, p: p, lines: lines}
-				h.playAccount(ctx, accountShapes[n%uint64(len(accountShapes))])
+			for sleep(beginning, ms(0, int(life.Milliseconds()))); beginning.Err() == nil; {
+				tenant(ctx, p, lines, begun.Add(1))
 			}
 		})
 	}
 	c.harmBanks(beginning, kinds)
 	all.Wait()
 	c.settle()
+	afterwards(p)
 }
 
 // watchStalls records when the recorder itself was held up, as evidence that the machine was.

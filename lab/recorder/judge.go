@@ -196,6 +196,7 @@ func examine(events []*Event) *checker {
 		c.judgeLastUse()
 	}
 	c.judgeHistories()
+	c.judgeSettlements()
 	for _, e := range c.by["expect"] {
 		c.test(e.Check, !e.Failed, 0, "", e)
 	}

@@ -78,7 +78,7 @@ func serve() {
 			g.MaxSessions = fewSessions
 		} else if *profile == "details" {
 			tuneForDetails(g)
-		} else if *profile == "brief" || *profile == "histories" || *profile == "accounts" {
+		} else if *profile == "brief" || *profile == "histories" || *profile == "accounts" || *profile == "settlements" {
 			g.DrainDelay = 0
 		}
 	}

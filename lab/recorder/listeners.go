@@ -72,6 +72,7 @@ func (l *line) ask(e *Event, bearer string, timeout time.Duration) *Event {
 	}
 	if e.Got = now(); h != nil {
 		e.Reason, e.ID, e.Named = h.Get("Tollgate-Reason"), h.Get("Tollgate-Decision-Id"), windowsIn(h)
+		e.ticket = h.Get("Tollgate-Ticket")
 		e.Version, _ = strconv.ParseUint(h.Get("Tollgate-Version"), 10, 64)
 	}
 	return record(e)
@@ -99,6 +100,7 @@ func (l *line) askByStream(ctx context.Context, e *Event, bearer string) {
 	if e.Status, e.Version, e.ID, e.Named = a.Reason.Status(), a.Version, a.DecisionID, map[string]namedWindow{}; !a.Allowed() {
 		e.Reason = a.Reason.String()
 	}
+	e.ticket = a.Ticket
 	for _, w := range a.Windows {
 		e.Named[string(w.Name)] = namedWindow{int64(w.Limit), w.Start}
 	}
