@@ -23,8 +23,6 @@ const (
 	lookEvery = 50 * time.Millisecond
 	// Processors are busy, or full, if each has used this much CPU time between two looks.
 	busyCPU, fullCPU = lookEvery * 7 / 10, lookEvery * 9 / 10
-	// A gate keeps the processors that are not standing by half idle. Calls queue for busier ones, and those are slow to catch up.
-	halfBusyCPU = lookEvery / 2
 )
 
 var (
@@ -68,7 +66,7 @@ func Fit(ctx context.Context) {
 func gatesGovernor(most int) *governor {
 	g := &governor{has: most, standsBy: true, busyLate: 30 * time.Millisecond, meanOf: 4, calmFor: 2 * time.Second}
 	for n := 2; n <= most; n += n / 2 {
-		g.levels = append(g.levels, level{n, time.Duration(n-1) * halfBusyCPU})
+		g.levels = append(g.levels, level{n, time.Duration(n)*busyCPU - busyCPU*2/3})
 	}
 	g.levels, g.has = append(g.levels, level{most + 1, 0}), most+1 // all of them, and none that stands by
 	return g

@@ -43,11 +43,11 @@ func TestAGateTakesWhatItsLoadNeeds(t *testing.T) {
 		cores float64
 		want  int
 	}{
-		{"a light load", time.Minute, 0.25, 2},
-		{"a short burst", lookEvery, 1, 2},
-		{"a load that would keep one processor mostly busy", time.Second, 0.8, 3},
+		{"a light load", time.Minute, 0.5, 2},
+		{"a short burst", lookEvery, 1.5, 2},
+		{"a little more than one processor's load", time.Second, 1.2, 3},
 		{"the start of a flood", lookEvery, 10, g.all()},
-		{"a heavy load", time.Minute, 3.5, 9},
+		{"a heavy load", time.Minute, 5, 9},
 		{"a lull", time.Second, 0, 9},
 		{"a load that needs every core", time.Minute, 12, g.all()},
 	} {
