@@ -200,11 +200,14 @@ func NamedLimit(tenant string, l scenario.Limit) *tollgatev1.Limit {
 	def := &tollgatev1.Limit{
 		Tenant: tenant, Name: l.Name, Limit: uint64(l.Limit.Int()), WindowSeconds: uint32(l.Window.Seconds()), CalendarMonth: l.Month, Burst: uint64(l.Burst.Int()),
 		WaitMs: uint32(l.Wait.Milliseconds()), Path: l.Path, Methods: l.Methods, Cost: uint32(l.Cost.Int()), CostFromCall: l.CostFromCall, Shadow: l.Shadow,
-		CostFromAnswer: l.CostFromAnswer, Meter: l.Meter, Forever: l.Forever,
+		CostFromAnswer: l.CostFromAnswer, Meter: l.Meter, Forever: l.Forever, Open: l.Open, HoldSeconds: uint32(l.Hold.Seconds()),
+	}
+	if l.FreeOnFailure {
+		def.FreeOn = []string{"5xx"}
 	}
 	if l.Global {
 		def.Per, def.Scope = l.Per, "global"
-	} else if l.Per != "" {
+	} else if l.Per != "" || l.Open {
 		def.Per, def.Scope = l.Per, "region"
 	}
 	return def

@@ -108,6 +108,8 @@ func (a *answer) header(name, value []byte) {
 		a.tenant = record.DigestOf(value)
 	case "tollgate-session-id":
 		a.session = record.DigestOf(value)
+	case "tollgate-ticket":
+		a.ticket = string(value)
 	case "tollgate-window":
 		for item := range bytes.SplitSeq(value, []byte(",")) {
 			limit, start, _ := bytes.Cut(bytes.TrimSpace(item), []byte("="))

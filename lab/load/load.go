@@ -90,6 +90,7 @@ type Driver struct {
 	sharedStreams sync.Map // by the gate's name, the *sessionStream on its first client's stream
 
 	operator *operator
+	settling sync.WaitGroup
 	skipped  atomic.Int64
 }
 
@@ -187,6 +188,7 @@ func (d *Driver) Drive(ctx context.Context) (Effort, error) {
 	all.Go(func() error { newVisitors(d).run(ctx); return nil })
 	all.Go(func() error { return d.operator.run(ctx) })
 	err := errors.Join(all.Wait(), ctx.Err())
+	d.settling.Wait()
 	total.Skipped = d.skipped.Load()
 	return total, err
 }

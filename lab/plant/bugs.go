@@ -362,4 +362,49 @@ var Bugs = []Bug{
 		About: "a child's call pays only its own limits",
 		Edits: []Edit{{"internal/policy/parent.go", "d.hasParents = true\n\treturn d.tenantNumber(spec.GetParent())", "return 0"}},
 	},
+	{
+		Name: "settle-twice", Promise: verify.Bounded, Scenario: "settlement",
+		About: "a ticket that is sent again gives its units back again, and frees another call's place",
+		Edits: []Edit{{"internal/bank/settlements.go", "case b.stubs.has(s.ID, s.At):", "case false:"}},
+	},
+	{
+		Name: "refund-late", Promise: verify.Bounded, Scenario: "settlement",
+		About: "units come back after their hold has ended",
+		Edits: []Edit{{"internal/bank/settlements.go", "isTimely := now <= holdEnds(s.At, h.Seconds)", "isTimely := true"}},
+	},
+	{
+		Name: "refund-all", Promise: verify.Bounded, Scenario: "settlement",
+		About: "a subject is given back its whole estimate, whatever the call has cost",
+		Edits: []Edit{{"internal/bank/settlements.go", "product(h.Units-h.Cost, fine(c.account))", "product(h.Units, fine(c.account))"}},
+	},
+	{
+		Name: "refund-a-bucket-twice", Promise: verify.Bounded, Scenario: "settlement",
+		About: "a bucket is given back twice what a call has saved",
+		Edits: []Edit{{"internal/bank/tabs.go", "added := min(units-repaid,", "added := min(2*units-repaid,"}},
+	},
+	{
+		Name: "forgive-excesses", Promise: verify.Bounded, Scenario: "settlement",
+		About: "a cost above its estimate is not counted",
+		Edits: []Edit{{"internal/bank/tabs.go", "t.debt = min(t.debt+float64(h.Cost-h.Units), mostUnits)", ""}},
+	},
+	{
+		Name: "forget-open-calls", Promise: verify.Bounded, Scenario: "settlement",
+		About: "backups are not told of open calls, so every place is free after a takeover",
+		Edits: []Edit{{"internal/bank/opencalls.go", "} else if !c.failed {\n\t\to.set(p, calls)", "} else if !c.failed {\n\t\to.set(p, 0)"}},
+	},
+	{
+		Name: "keep-places", Promise: verify.SameAnswer, Scenario: "settlement",
+		About: "a settlement frees no place",
+		Edits: []Edit{{"internal/bank/settlements.go", "s.At, h.Seconds), -1)", "s.At, h.Seconds), 0)"}},
+	},
+	{
+		Name: "lose-refunds", Promise: verify.SameAnswer, Scenario: "settlement",
+		About: "a window is given nothing back",
+		Edits: []Edit{{"internal/bank/tabs.go", "p.left, p.used = p.left+units, p.used-units", "_ = units"}},
+	},
+	{
+		Name: "bill-each-try", Promise: verify.Counted, Scenario: "bills",
+		About: "a ticket that is sent again changes the bill again",
+		Edits: []Edit{{"internal/gate/check/settle.go", "if len(s.changes) > 0 && s.First != 0 {", "if len(s.changes) > 0 {"}, {"internal/gate/check/settle.go", "if s.First>>c.settlement&1 != 0 {", "if s.Failed>>c.settlement&1 == 0 {"}},
+	},
 }

@@ -17,7 +17,7 @@ type Attempt struct {
 	Sent, Answered int64
 	Outcome        Outcome
 	Version        uint64 // if Saved
-	Status         uint16 // for sessions: the HTTP status, or zero
+	Status         uint16 // for sessions and settlements: the HTTP status, or zero
 	Reason         Reason // for sessions: why it was refused
 }
 
@@ -66,4 +66,6 @@ type Events struct {
 	Sessions []Session
 	Ends     []SessionEnd
 	Faults   []Fault
+
+	Settlements []Settlement
 }

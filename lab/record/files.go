@@ -56,6 +56,8 @@ type event struct {
 	Session *Session
 	End     *SessionEnd
 	Fault   *Fault
+
+	Settlement *Settlement
 }
 
 // NewEventWriter starts a file of events. The name must be new in the record.
@@ -131,6 +133,8 @@ func (all *Events) read(path string) error {
 			all.Ends = append(all.Ends, *e.End)
 		case e.Fault != nil:
 			all.Faults = append(all.Faults, *e.Fault)
+		case e.Settlement != nil:
+			all.Settlements = append(all.Settlements, *e.Settlement)
 		}
 	}
 }

@@ -110,6 +110,7 @@ func (s *Scenario) Validate() error {
 		f.phases(ps)
 	}
 	f.tenants(s)
+	f.settling(s)
 	f.faults(s)
 	f.require(s.Flood == "" || slices.Contains(flood.Kinds, s.Flood), "there is no flood called %q: choose from %v", s.Flood, flood.Kinds)
 	for _, c := range s.Callers {
@@ -183,9 +184,10 @@ var tenantName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,30}(/[a-z0-9-]{1,30})?$`)
 func (f *flaws) tenants(s *Scenario) {
 	var names []string
 	limit := func(l Limit) {
-		f.require((l.Month || l.Forever) != (l.Window >= time.Second) && l.Window%time.Second == 0,
-			"limit %s: give it a window of whole seconds, as in 1m, or else `month: true` or `forever: true`", l.Name)
+		f.require((l.Month || l.Forever || l.Open) != (l.Window >= time.Second) && l.Window%time.Second == 0,
+			"limit %s: give it a window of whole seconds, as in 1m, or else `month: true`, `forever: true` or `open: true`", l.Name)
 		f.meter(s, l)
+		f.holds(s, l)
 	}
 	for _, t := range s.Tenants {
 		f.require(tenantName.MatchString(t.Name) && t.Name != Crowd && !slices.Contains(names, t.Name),

@@ -104,6 +104,12 @@ type Clients struct {
 	// fail: none of 124,000 did during an upgrade. It is off because those calls add to the load that a run measures. Set
 	// it when a scenario promises that no call fails. See journal/decisions/upgrades.md.
 	Library int `yaml:"library"`
+
+	// Settle has them settle tickets as careless backends would, and record that, so that the verifier judges holds and open calls.
+	// It is off because each ticket then takes a goroutine and a request. Set it for a few thousand tickets a second at most.
+	// See journal/audits/record-with-settlement.md. With Excesses, some calls cost more than their estimates.
+	Settle   bool `yaml:"settle"`
+	Excesses bool `yaml:"excesses"`
 }
 
 // SessionProtocol returns how sessions are started and ended. By default that is over the stream if calls go
@@ -225,8 +231,11 @@ type Limit struct {
 	Meter        string   `yaml:"meter"`   // one of record.MeterNames
 	Forever      bool     `yaml:"forever"` // a prepaid balance, in place of a limit and a window
 
-	// The stream's clients settle each ticket at once, as a success that has cost 1.
-	CostFromAnswer bool `yaml:"cost_from_answer"`
+	// Without Clients.Settle, the stream's clients settle each ticket at once, as a success that has cost 1.
+	CostFromAnswer bool          `yaml:"cost_from_answer"`
+	FreeOnFailure  bool          `yaml:"free_on_failure"`
+	Open           bool          `yaml:"open"` // a limit on open calls, in place of a window
+	Hold           time.Duration `yaml:"hold"`
 }
 
 // The kinds of change that operators make to the crowd.

@@ -66,22 +66,30 @@ func (v *verifier) checkSpans(t *tenant, n *namedLimit, l *ledger, all []allow, 
 	}
 	for _, allows := range withNeighbours(stretches, all) {
 		end := slices.MaxFunc(allows, func(a, b allow) int { return cmp.Compare(a.answered, b.answered) }).answered
-		terms := v.bucketTerms(t, n, l, allows[0].sent, end)
-		most := terms.burst + terms.rate*2*float64(v.setup.ClockError)
-		if terms.edited {
-			most += terms.rate * 2e9
-		}
-		const rounding = 1e-3
-		if excess, until := fullestSpan(allows, terms.rate); excess > most+rounding {
-			v.broke(Bounded, "A token bucket allowed more in some span than its burst and its refill.", func() []string {
-				return []string{
-					fmt.Sprintf("%s, with a burst of at most %g and %g a second", whose(), terms.burst, terms.rate*float64(time.Second)),
-					fmt.Sprintf("the allows that were sent and answered in a span until %s spent %.2f units more than its refill", clock(until), excess),
-				}
-			})
+		if !v.checkSpan(allows, v.bucketTerms(t, n, l, allows[0].sent, end), whose) {
 			return
 		}
 	}
+}
+
+// checkSpan holds the fullest span of some allows to some terms.
+func (v *verifier) checkSpan(allows []allow, terms bucketTerms, whose func() string) (holds bool) {
+	most := terms.burst + terms.rate*2*float64(v.setup.ClockError)
+	if terms.edited {
+		most += terms.rate * 2e9
+	}
+	const rounding = 1e-3
+	excess, until := fullestSpan(allows, terms.rate)
+	if excess <= most+rounding {
+		return true
+	}
+	v.broke(Bounded, "A token bucket allowed more in some span than its burst and its refill.", func() []string {
+		return []string{
+			fmt.Sprintf("%s, with a burst of at most %g and %g a second", whose(), terms.burst, terms.rate*float64(time.Second)),
+			fmt.Sprintf("the allows that were sent and answered in a span until %s spent %.2f units more than its refill", clock(until), excess),
+		}
+	})
+	return false
 }
 
 // withNeighbours returns the stretches into which all allows are divided, each two and each three in a row, and the whole.
@@ -105,6 +113,7 @@ func withNeighbours(stretches [][]allow, all []allow) (runs [][]allow) {
 
 // fullestSpan finds the span whose allows exceed its refill by most. An allow counts if it was both sent and
 // answered in the span, since it was decided at some time between those. The allows are in order of sending.
+// A refund has a negative cost and its times the other way round, so it counts in every span that it may have been made in.
 //
 // It takes the allows in order of their answers. A tree holds, for a span that begins with each allow, what has
 // been spent in it so far plus the refill before it.
@@ -116,6 +125,10 @@ func fullestSpan(allows []allow, rate float64) (excess float64, until int64) {
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(allows[a].answered, allows[b].answered) })
 	spans := newSuffixTree(len(allows))
 	for _, i := range order {
+		if allows[i].cost < 0 {
+			spans.set(i, float64(allows[i].cost), math.Inf(-1))
+			continue
+		}
 		spans.set(i, float64(allows[i].cost), rate*float64(allows[i].sent-origin))
 		if e := spans[1].best - rate*float64(allows[i].answered-origin); e > excess {
 			excess, until = e, allows[i].answered

@@ -173,6 +173,9 @@ func (h *hand) verify(t testing.TB) *Report {
 	for _, f := range h.Faults {
 		events.Fault(f)
 	}
+	for _, s := range h.Settlements {
+		events.Settlement(s)
+	}
 	calls := []*record.CallWriter{must(record.NewCallWriter(dir, "a")), must(record.NewCallWriter(dir, "b"))}
 	for i, c := range h.calls {
 		calls[i%2].Write(c)

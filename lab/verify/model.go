@@ -51,6 +51,7 @@ type tenant struct {
 	plan      cell[*plan]
 	parent    cell[*tenant]
 	limits    []*namedLimit
+	billChange
 	unlimited Admission // calls that no limit matched
 
 	suspectedAt int64 // the second in which its last suspect was sent

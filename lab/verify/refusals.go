@@ -129,8 +129,8 @@ func (run putOff) after(v *verifier, d *demand, going bool) (next putOff, tooLon
 // noteRefusals is given a counter's demands in order of sending, each before it is spent.
 func (k *counter) noteRefusals(v *verifier, d *demand) {
 	k.weighRefusals(v, d.sent)
-	if d.status == 429 && d.answered >= v.skewed {
-		return // the gate's window may be any
+	if d.status == 429 && (d.answered >= v.skewed || len(d.holds) > 0) {
+		return // the gate's window may be any, or a limit that settles may be the cause
 	}
 	if d.reason == record.LimitReached {
 		k.refusals = append(k.refusals, *d)

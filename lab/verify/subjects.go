@@ -84,7 +84,7 @@ func (d *demand) admitSubjects(v *verifier, spend bool) bool {
 // noteVisits adds a call to the ledgers of its subjects.
 func (k *counter) noteVisits(v *verifier, d *demand) {
 	if len(d.subjects) > 0 && d.status == 429 {
-		d.refusal = &refusal{suspect: suspect{demand: *d}}
+		d.refusal = &refusal{suspect: suspect{demand: *d}, explained: len(d.holds) > 0}
 		k.refusedSubjects = append(k.refusedSubjects, d.refusal)
 	}
 	for _, c := range d.subjects {

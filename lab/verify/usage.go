@@ -36,6 +36,7 @@ type usageBounds struct {
 	least, answered record.Counts
 	unsure          uint64 // calls that may count as allowed, denied or limited
 	unsureUnits     record.Counts
+	settled         billChange
 	dueBy           map[int]record.Counts // the calls of least, by the first bill that must have them
 }
 
@@ -61,16 +62,16 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 		total := uint64(0)
 		for tenant, b := range bounds {
 			got, excess := reported[source][tenant], uint64(0)
-			most := b.answered.Plus(b.unsureUnits)
+			least, most := withUnits(b.least, b.settled.least), withUnits(b.answered.Plus(b.unsureUnits), b.settled.most)
 			for i := range got[:unitsColumn] {
 				most[i], excess, total = most[i]+b.unsure, excess+got[i]-min(got[i], b.answered[i]), total+got[i]
 			}
-			if f.Checked++; got.Covers(b.least) && most.Covers(got) && excess <= b.unsure {
+			if f.Checked++; got.Covers(least) && most.Covers(got) && excess <= b.unsure {
 				continue
 			}
 			if f.Violations++; len(f.Stories) < storiesOfAKind {
 				f.Stories = append(f.Stories, fmt.Sprintf("Usage differs from what clients saw.\n%s has %v allowed, denied and limited calls and units for %s.\n"+
-					"Clients saw %v, of which no crash can have lost %v, and %d more may have counted.", source, got, tenant, b.answered, b.least, b.unsure))
+					"Clients saw %v, of which no crash can have lost %v, and %d more may have counted.", source, got, tenant, withUnits(b.answered, b.settled.most), least, b.unsure))
 			}
 		}
 		r.Usage.Counted = min(r.Usage.Counted, total)
@@ -85,6 +86,9 @@ func (v *verifier) checkUsage(dir string, blocks []record.Block, r *Report) erro
 // checkBills holds each bill of the run to the calls before it and to the bill before it, and the settled usage to the last.
 func checkBills(f *Finding, tenant string, b *usageBounds, bills []record.Bill, settled record.Usage) {
 	hold := func(source string, got, least record.Counts, why string) {
+		if b.settled.isChanged {
+			least[unitsColumn] = 0
+		}
 		if f.Checked++; got.Covers(least) {
 			return
 		}
@@ -109,14 +113,10 @@ func checkBills(f *Finding, tenant string, b *usageBounds, bills []record.Bill, 
 
 func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bills []record.Bill, totals *UsageTotals) (map[string]*usageBounds, error) {
 	bounds := map[string]*usageBounds{}
-	for id := range v.model.tenants {
-		bounds[id] = &usageBounds{dueBy: map[int]record.Counts{}}
+	for id, t := range v.model.tenants {
+		bounds[id] = &usageBounds{settled: t.billChange, dueBy: map[int]record.Counts{}}
 	}
 	put := v.tenantsPut(events)
-	var crashes [][]record.Fault // by gate
-	for _, gate := range v.setup.Gates {
-		crashes = append(crashes, crashesOf(gate, events.Faults))
-	}
 	visit := func(c *record.Call) {
 		column, final := usageColumns[c.Status]
 		tenants, counts := put[c.Key], record.Counts{}
@@ -140,7 +140,7 @@ func (v *verifier) boundUsage(events *record.Events, blocks []record.Block, bill
 			b := bounds[tenants[0]]
 			counts[column]++
 			b.answered = b.answered.Plus(counts)
-			if totals.Answered++; slices.ContainsFunc(crashes[c.Gate], func(f record.Fault) bool { return v.mayLose(f, c) }) {
+			if totals.Answered++; v.mayBeUncounted(v.setup.Gates[c.Gate], c.Sent, c.Answered) {
 				totals.AtRisk++
 			} else {
 				first := sort.Search(len(bills), func(i int) bool { return bills[i].Sent > c.Answered+showsWithin+v.skew })
@@ -208,7 +208,9 @@ func crashesOf(gate string, faults []record.Fault) (crashes []record.Fault) {
 	return crashes
 }
 
-// mayLose reports whether a crash of its gate may have lost a call's count.
-func (v *verifier) mayLose(crash record.Fault, c *record.Call) bool {
-	return c.Answered+v.skew >= crash.Began-crashLoss && c.Sent <= crash.Done+v.skew
+// mayBeUncounted reports whether a gate's crash may have lost the count of a call, or of a settlement.
+func (v *verifier) mayBeUncounted(gate string, sent, answered int64) bool {
+	return slices.ContainsFunc(v.crashes[gate], func(crash record.Fault) bool {
+		return answered+v.skew >= crash.Began-crashLoss && sent <= crash.Done+v.skew
+	})
 }

@@ -42,6 +42,7 @@ type Options struct {
 // verifier is what all judges share.
 type verifier struct {
 	*findings
+	settlements
 	setup     *record.Setup
 	skew      int64 // how far the clocks of two writers may be apart
 	slack     int64 // how far a gate's clock may be from a writer's
@@ -51,8 +52,9 @@ type verifier struct {
 	spells    []spell
 	comebacks []comeback
 	stalls    stalls
-	skewed    int64 // when a clock was first set wrong, or never
-	began     int64 // when the first call was sent
+	crashes   map[string][]record.Fault // by gate
+	skewed    int64                     // when a clock was first set wrong, or never
+	began     int64                     // when the first call was sent
 	counters  [shards]counter
 }
 
@@ -112,6 +114,7 @@ func prepare(dir string) (*verifier, error) {
 	}
 	v := &verifier{
 		findings: newFindings(),
+		crashes:  map[string][]record.Fault{},
 		setup:    setup,
 		skew:     2 * int64(setup.ClockError),
 		slack:    int64(setup.ClockError) + tolerance,
@@ -120,10 +123,11 @@ func prepare(dir string) (*verifier, error) {
 		g := newGate(name, events.Faults)
 		region := slices.DeleteFunc(slices.Clone(setup.Gates), func(other string) bool { return regionOf(other) != g.region })
 		g.regionNumber, g.forwards = int32(slices.Index(setup.Gates, region[0])), isFront(name) || len(region) >= largeFrom
-		v.gates = append(v.gates, g)
+		v.gates, v.crashes[name] = append(v.gates, g), crashesOf(name, events.Faults)
 	}
 	v.spells, v.skewed = findSpells(v.gates)
 	v.comebacks = findComebacks(v.gates)
+	v.readSettlements(events)
 	v.changes = v.readChanges(events)
 	if v.model, err = newModel(setup, v.changes); err != nil {
 		return nil, err
