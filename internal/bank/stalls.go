@@ -36,6 +36,12 @@ func (n *Node) Overslept(by time.Duration) {
 	}
 }
 
+// Withheld says what part of its processor time the machine has lately been denied by its host. That comes in slices too short to be stalls.
+// It counts for a quarter, since it slows the bank but seldom makes a hop late.
+func (n *Node) Withheld(part float64, over time.Duration) {
+	n.teller.stalls.unread.Add(int64(max(part, 0) * float64(min(over, stallsMemory)) / 4))
+}
+
 // thousandths returns for how much of the recent time the node has been stalled.
 func (s *stalls) thousandths(now time.Duration) uint16 {
 	s.recent, s.readAt = s.recent*math.Exp(-float64(now-s.readAt)/float64(stallsMemory))+float64(s.unread.Swap(0)), now

@@ -112,6 +112,7 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 	others := procs.NewYielder()
 	defer others.Close()
 	var awake clock.Awake
+	var steal stealMeter
 	for due := time.Now(); ; {
 		select {
 		case <-timer.C:
@@ -132,6 +133,7 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 		timer.Reset(min(next, longestTick))
 		ticked()
 		d.Node.Warm()
+		d.Node.Withheld(steal.read(time.Now()))
 		if now := time.Now(); now.After(due) {
 			due = now // that was work, and no stall
 		}
