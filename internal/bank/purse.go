@@ -31,7 +31,8 @@ type purse struct {
 	refusals sparse[refusals]
 	shown    sparse[shown] // settling.go
 	used     queue[use]    // the cells that have something to report, in order
-	lasting  queue[use]    // likewise, those that are in no hurry
+	lasting  queue[use]    // likewise, those of lasting windows that are in no hurry
+	seldom   queue[use]    // and those of a large region's buckets
 	low      []uint32      // those that want a top-up
 	fetches  []prefetch.Address
 
@@ -248,9 +249,13 @@ func (p *purse) count(item *Item, t book.Time) {
 func (p *purse) noteUse(item *Item, t book.Time) {
 	if c := item.cell; !c.isUsed {
 		c.isUsed, c.since = true, uint32(t)
-		reports := &p.lasting
-		if c.bucket || c.period.Fleeting() || item.Refused || item.Hold != 0 || p.book.Notify(item.Account) != "" {
-			reports = &p.used
+		reports := &p.used
+		switch {
+		case item.Refused || item.Hold != 0:
+		case c.bucket && tuning.ReportsSeldom(c.tap.Room, p.seats()):
+			reports = &p.seldom
+		case !c.bucket && !c.period.Fleeting() && p.book.Notify(item.Account) == "":
+			reports = &p.lasting
 		}
 		reports.push(use{item.Account, c.since})
 	}

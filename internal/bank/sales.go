@@ -347,7 +347,7 @@ func (b *bank) gather(p *payment) bool {
 		return false
 	}
 	if p.Bucket {
-		return b.setFloat(p.entry, book.Share{})
+		return b.setFloat(p.entry, p.demand.Recalled(&v))
 	}
 	b.recall(p.entry, 0)
 	return true

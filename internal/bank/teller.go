@@ -144,13 +144,15 @@ func (t *teller) tick(now Instant) (more bool) {
 
 // dueReports returns a queue whose first report is due, or nil.
 func (t *teller) dueReports(now book.Time) *queue[use] {
-	isDue := func(q *queue[use]) bool {
-		return q.len() > 0 && book.Time(uint32(now)-q.front().since) >= tuning.ReportAfter
+	isDue := func(q *queue[use], after book.Time) bool {
+		return q.len() > 0 && book.Time(uint32(now)-q.front().since) >= after
 	}
 	switch {
-	case isDue(&t.used):
+	case isDue(&t.used, tuning.ReportAfter):
 		return &t.used
-	case isDue(&t.lasting) && t.lastingCredit > 0:
+	case isDue(&t.seldom, tuning.ReportSeldomAfter):
+		return &t.seldom
+	case isDue(&t.lasting, tuning.ReportAfter) && t.lastingCredit > 0:
 		return &t.lasting
 	}
 	return nil

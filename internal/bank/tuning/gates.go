@@ -68,8 +68,12 @@ func (d *Demand) TopUp(v *View, r Report) float64 {
 	}
 }
 
-// manyLow is from how many seats on half of them are low only if calls come to them all.
-const manyLow = 8
+// A region is large from manySeats on. Half of its gates are then low only if calls come to them all.
+const manySeats = 8
+
+// ReportsSeldom reports whether a gate that has so much room of a bucket waits for ReportSeldomAfter. In a large region such reports
+// would outnumber hops. The bank still hears of calls all the time, from one gate or another, and at once if they run low.
+func ReportsSeldom(room float64, seats int) bool { return seats >= 2*manySeats && room > 0 }
 
 // NoteLow is told of a gate that is low, by some number that is its own.
 func (d *Demand) NoteLow(gate uint64) {
@@ -83,11 +87,20 @@ func (d *Demand) NoteLow(gate uint64) {
 func (d *Demand) Recalls(v *View) bool {
 	if d.isStarved(v.Now) && (v.Bucket && v.isAmple(v.Floated) || !v.Bucket && v.Now-d.recalledAt < UnitsComeIn) {
 		return false
-	} else if v.Bucket && v.isAmple(v.Floated) && v.Seats >= manyLow && bits.OnesCount32(d.lowGates) >= min(v.Seats, 32)/2 {
+	} else if v.Bucket && v.isAmple(v.Floated) && v.Seats >= manySeats && bits.OnesCount32(d.lowGates) >= min(v.Seats, 32)/2 {
 		return false // the gates have little to give back, and every call would hop until they had a float again
 	}
 	d.recalledAt = v.Now
 	return true
+}
+
+// Recalled returns the float that a recall leaves of a bucket. If a large region's gates had none of a busy one, its hops alone would swamp the bank.
+func (d *Demand) Recalled(v *View) book.Share {
+	const busy = 0.5 // calls a millisecond
+	if half := (book.Share{Flow: v.Float.Flow * 3 / 4, Room: v.Float.Room / 2}); v.Seats >= manySeats && d.rate() > busy*v.Cost && v.isAmple(half) {
+		return half
+	}
+	return book.Share{}
 }
 
 func (v *View) isAmple(float book.Share) bool { return float.Room > ample*v.Cost*float64(v.Seats) }

@@ -21,6 +21,8 @@ const (
 	MailEvery book.Time = 20
 	// ReportAfter is how long after a call its gate reports it, unless it runs low.
 	ReportAfter book.Time = 1000
+	// ReportSeldomAfter takes its place where ReportsSeldom says so.
+	ReportSeldomAfter book.Time = 3000
 	// UnitsComeIn is about how long units take to come from other regions.
 	UnitsComeIn book.Time = 250
 	// AskEvery outlasts the answers to an ask. An account that must be reviewed again is, after so long.
