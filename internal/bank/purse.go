@@ -510,7 +510,8 @@ func (p *purse) forget(changes book.Changes) {
 
 // empty drops every unit and float. With no lease of the past, no window can be opened again with what it was dealt.
 func (p *purse) empty() {
-	p.cells, p.asides, p.used, p.lasting, p.low = byAccount[cell](), byAccount[aside](), queue[use]{}, queue[use]{}, nil
+	p.cells, p.asides, p.low = byAccount[cell](), byAccount[aside](), nil
+	p.used, p.lasting, p.seldom = queue[use]{}, queue[use]{}, queue[use]{}
 	p.shown, p.line, p.spans, p.leaseEnds = sparse[shown]{}, 0, nil, 0
 }
 

@@ -11,7 +11,7 @@ import (
 // Each gate tells the bank for how much of the time it has lately been stalled. A bank that a steadier gate outdoes hands over as if it were stopping.
 
 const (
-	// A timer that is so late shows a stall. A process that is merely busy is late by less.
+	// A timer that is so late shows a stall.
 	leastStall = 12 * time.Millisecond
 	// One stall counts for no more than this, so that it takes several to move a bank.
 	longestStall = 100 * time.Millisecond
@@ -29,7 +29,7 @@ type stalls struct {
 	readAt time.Duration
 }
 
-// Overslept says how long after it was due a Tick is about to come. The node cannot tell that from its own work.
+// Overslept says how long after it was due a Tick is about to come, if the process was not busy meanwhile.
 func (n *Node) Overslept(by time.Duration) {
 	if by >= leastStall {
 		n.teller.stalls.unread.Add(int64(min(by, longestStall)))

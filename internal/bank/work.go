@@ -72,8 +72,8 @@ func (b *bank) work() (again bool) {
 	left := min(max((b.wishes.len()+b.urgentAsks.len()+b.newAsks.len())/slicesBehind, sliceSize), largestSlice)
 	left -= b.grantWishes(left)
 	left -= b.weighAsks(&b.urgentAsks, left)
-	left -= b.weighAsks(&b.newAsks, min(left, largestSlice/4))
-	b.reviewDue(max(left, sliceSize))
+	b.weighAsks(&b.newAsks, min(left, largestSlice/4))
+	b.reviewDue(sliceSize) // these make asks, so they are not hurried
 	return b.awake-b.workedFrom < longestWork && b.hasWork()
 }
 

@@ -113,13 +113,13 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 	defer others.Close()
 	var awake clock.Awake
 	var steal stealMeter
-	for due := time.Now(); ; {
+	for sleep := procs.SleepUntil(time.Now()); ; {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		d.Node.Overslept(time.Since(due))
+		d.Node.Overslept(sleep.Stalled())
 		var next time.Duration
 		for next == 0 { // each slice reads the time awake, which would otherwise stand still and never end the beat
 			now := d.clock.Now()
@@ -129,14 +129,12 @@ func (d *Driver) Run(ctx context.Context, ticked func()) {
 				others.Yield()
 			}
 		}
-		due = time.Now().Add(min(next, longestTick))
+		due := time.Now().Add(min(next, longestTick))
 		timer.Reset(min(next, longestTick))
 		ticked()
 		d.Node.Warm()
 		d.Node.Withheld(steal.read(time.Now()))
-		if now := time.Now(); now.After(due) {
-			due = now // that was work, and no stall
-		}
+		sleep = procs.SleepUntil(due)
 	}
 }
 
