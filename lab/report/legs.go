@@ -18,12 +18,13 @@ const (
 	undecided = iota
 	askedToWait
 	sentLate
+	overtaken
 	slowCharged
 	slowDenied
 	causes
 )
 
-var causeNames = [causes]string{"a 503 or no answer", "it asked to wait", "the generator was late", "at the gate, charged", "at the gate, denied"}
+var causeNames = [causes]string{"a 503 or no answer", "it asked to wait", "the generator was late", "it waited while later calls passed", "at the gate, charged", "at the gate, denied"}
 
 func (l *legs) begin() {
 	if l.whole == nil {
@@ -31,7 +32,8 @@ func (l *legs) begin() {
 	}
 }
 
-func (l *legs) add(c *record.Call) {
+// add is also told when the newest call was sent that the same client had an answer to before this one.
+func (l *legs) add(c *record.Call, newest int64) {
 	l.begin()
 	kind, lateness, service := kindOf(c.Status), c.Sent-c.Scheduled, c.Answered-c.Sent
 	l.whole.add(lateness+service, kind >= retry)
@@ -45,6 +47,8 @@ func (l *legs) add(c *record.Call) {
 		l.slow[askedToWait]++
 	case lateness > service:
 		l.slow[sentLate]++
+	case newest-c.Sent > service/2:
+		l.slow[overtaken]++
 	case kind == deny:
 		l.slow[slowDenied]++
 	default:

@@ -158,8 +158,10 @@ func (r *run) count(gates []string, records ...string) (*tally, error) {
 		parts = append(parts, t)
 		all.Go(func() (err error) {
 			for i := 0; i < len(stretch) && err == nil; i++ {
+				var newest int64 // a block has one client's calls, in the order of their answers
 				err = stretch[i].Each(func(c *record.Call) {
-					t.add(c, regionOf[c.Gate], c.Scheduled-r.start, r.Data.GroupOf(c.Key))
+					t.add(c, regionOf[c.Gate], c.Scheduled-r.start, r.Data.GroupOf(c.Key), newest)
+					newest = max(newest, c.Sent)
 				})
 			}
 			return err
@@ -172,12 +174,12 @@ func (r *run) count(gates []string, records ...string) (*tally, error) {
 	return total, err
 }
 
-func (t *tally) add(c *record.Call, region int, at int64, group int) {
+func (t *tally) add(c *record.Call, region int, at int64, group int, newest int64) {
 	seconds := t.bySecond[region]
 	seconds[min(max(int(at/1e9), 0), len(seconds)-1)].add(c)
 	t.byGroup[region][group].add(c)
 	if at >= t.warmUp {
-		t.legs[c.Gate].add(c)
+		t.legs[c.Gate].add(c, newest)
 	}
 	if kindOf(c.Status) >= limit {
 		t.refusals[group][at/tenth] = true
