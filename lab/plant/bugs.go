@@ -155,7 +155,7 @@ var Bugs = []Bug{
 	{
 		Name: "top-up-at-half-price", Promise: verify.Bounded, Scenario: "daily",
 		About: "a bank keeps half of the units that it sells a gate",
-		Edits: []Edit{{"internal/bank/sales.go", "\tp.left -= units\n", "\tp.left -= math.Floor(units / 2)\n"}},
+		Edits: []Edit{{"internal/bank/sales.go", "if p.left -= units; e.Bucket {", "if p.left -= math.Floor(units / 2); e.Bucket {"}},
 	},
 	{
 		Name: "inherit-a-dead-line", Promise: verify.Bounded, Scenario: "daily",
