@@ -65,13 +65,13 @@ type past struct {
 
 // A Book is not safe for concurrent use, but its reading methods write nothing, so readers may share it.
 type Book struct {
-	epoch       uint64
-	closed      []int64  // the first and last time of each span that an earlier epoch may have used
-	regions     []string // by index; appended to or replaced, and never edited
-	time        Time     // the log's, at the latest update
-	horizon     Time
-	latest      uint64
-	suddenUntil Time // sudden.go
+	epoch   uint64
+	closed  []int64  // the first and last time of each span that an earlier epoch may have used
+	regions []string // by index; appended to or replaced, and never edited
+	time    Time     // the log's, at the latest update
+	horizon Time
+	latest  uint64
+	sudden  suddenTimes
 
 	retiring []string // regions; replaced and never edited
 	// The entry reopenedBy has opened later accounts, and windows that begin after reopenedAfter. It is zero if there is none.
@@ -162,7 +162,7 @@ func (b *Book) enterEpoch(epoch uint64) {
 	}
 	clear(b.unsealedAccounts)
 	clear(b.unsealedSlots)
-	b.suddenUntil = 0
+	b.sudden = suddenTimes{}
 	b.epoch, b.time, b.horizon, b.reopenedBy, b.reopenedAfter = epoch, 0, 0, 0, 0
 	b.deals, b.arrivals, b.posts, b.carried = nil, nil, [MaxRegions]*Post{}, nil
 }
@@ -205,7 +205,7 @@ func (b *Book) setAccount(id uint32, a Account, p past) {
 		delete(b.pasts, id)
 	}
 	b.accounts[id], b.latest = a, max(b.latest, a.Created, p.raiseDrawnBy)
-	b.noteSudden(p.steps)
+	b.sudden.note(&b.sudden.accounts[id%suddenGroups], p.steps)
 	note(b.unsealedAccounts, id, p.steps)
 }
 
@@ -220,7 +220,7 @@ func (b *Book) past(id uint32) past {
 func (b *Book) setSlot(number uint32, steps timeline) {
 	b.slots = grown(b.slots, number)
 	b.slots[number] = steps
-	b.noteSudden(steps)
+	b.sudden.note(&b.sudden.slots, steps)
 	note(b.unsealedSlots, number, steps)
 }
 

@@ -13,18 +13,32 @@ func (tl timeline) suddenDue() Time {
 	return 0
 }
 
-// noteSudden is told of each timeline that is stored.
-func (b *Book) noteSudden(tl timeline) {
+// suddenTimes has the times from which no step is sudden any more. Among many tenants some step nearly always is,
+// and to ask the book costs a call a tenth more. So there is a time for each group of accounts too.
+type suddenTimes struct {
+	all, slots Time
+	accounts   [suddenGroups]Time
+}
+
+const suddenGroups = 256
+
+// note is told of each timeline that is stored, and of its group's time.
+func (s *suddenTimes) note(until *Time, tl timeline) {
 	if due := tl.suddenDue(); due != 0 {
-		b.suddenUntil = max(b.suddenUntil, due.Add(lastOrders)+Skew)
+		*until = max(*until, due.Add(lastOrders)+Skew)
+		s.all = max(s.all, *until)
 	}
 }
 
 // SuddenUntil returns a time from which IsOverdealt is false of every account.
-func (b *Book) SuddenUntil() Time { return b.suddenUntil }
+func (b *Book) SuddenUntil() Time { return b.sudden.all }
 
 // IsOverdealt reports whether a call at t might pass a limit that has just begun to be enforced.
 func (b *Book) IsOverdealt(id uint32, t Time) bool {
+	return t < max(b.sudden.accounts[id%suddenGroups], b.sudden.slots) && b.isOverdealt(id, t)
+}
+
+func (b *Book) isOverdealt(id uint32, t Time) bool {
 	a := b.Account(id)
 	if a == nil || a.PerSubject && !a.Bucket { // a subject's window goes by the call's own limit
 		return false
