@@ -16,8 +16,8 @@ const (
 	// One stall counts for no more than this, so that it takes several to move a bank.
 	longestStall = 100 * time.Millisecond
 	stallsMemory = 4 * time.Second
-	// A gate is slow from so many thousandths of the time. Another outdoes it by being so many times steadier, since a whole region may be slow.
-	slowFrom, steadierBy = 60, 4
+	// One gate outdoes another if it is stalled for so many thousandths of the time less, and half as much at most. A whole region may be slow.
+	steadierBy = 60
 	// leastTenure gives a new bank time to copy its rows, and to learn how the others fare.
 	leastTenure = 5 * time.Second
 )
@@ -49,7 +49,7 @@ func (s *stalls) thousandths(now time.Duration) uint16 {
 }
 
 func (g *guest) outdoes(other *guest) bool {
-	return other.acked.stalled >= slowFrom && g.acked.stalled < other.acked.stalled/steadierBy
+	return other.acked.stalled >= max(g.acked.stalled+steadierBy, 2*g.acked.stalled)
 }
 
 // mayBackUp reports whether a guest is fit to be enlisted.

@@ -16,10 +16,11 @@ type working struct {
 
 	slices     int // that have been done in this beat; zero between beats
 	workedFrom time.Duration
-	// These are when the node last had no errands, and when it last had gone for behindAfter without that.
-	caughtUpAt, behindAt time.Duration
-	runs                 int      // since it caught up
-	accounts             []uint32 // room to work in
+	caughtUpAt time.Duration // when the node last had no errands
+	runs       int           // since then
+
+	strainedUntil, swampedUntil time.Duration
+	accounts                    []uint32 // room to work in
 }
 
 // A wish is for a new float.
@@ -42,24 +43,25 @@ const (
 	// After longestWork the beat ends, so that its results leave and leases are renewed. The rest waits a millisecond.
 	longestWork = 3 * time.Millisecond
 	// A bank is behind if its errands have not run out for so long, and through so many runs. What a stall has left takes fewer.
-	behindAfter, behindRuns       = 30 * time.Millisecond, 16
-	strainLasts, strainRemembered = 300 * time.Millisecond, 3 * time.Second
+	behindAfter, behindRuns = 30 * time.Millisecond, 16
+	// It is then strained for strainLasts. If that has gone on for swampedAfter, it counts as swamped for swampLasts.
+	strainLasts, swampedAfter, swampLasts = 300 * time.Millisecond, 250 * time.Millisecond, 3 * time.Second
 )
 
 // notePace is told whether any errands are left.
 func (b *bank) notePace(hasErrands bool) {
-	if b.runs++; !hasErrands {
+	switch b.runs++; {
+	case !hasErrands || b.caughtUpAt == 0:
 		b.caughtUpAt, b.runs = b.awake, 0
-	} else if b.awake-b.caughtUpAt > behindAfter && b.runs >= behindRuns {
-		b.behindAt = b.awake
+	case b.runs < behindRuns:
+	case b.awake-b.caughtUpAt > swampedAfter:
+		b.strainedUntil, b.swampedUntil = b.awake+strainLasts, b.awake+swampLasts
+	case b.awake-b.caughtUpAt > behindAfter:
+		b.strainedUntil = b.awake + strainLasts
 	}
 }
 
-func (b *bank) isStrained() bool { return b.wasBehindWithin(strainLasts) }
-
-func (b *bank) wasBehindWithin(d time.Duration) bool {
-	return b.behindAt != 0 && b.awake-b.behindAt < d
-}
+func (b *bank) isStrained() bool { return b.awake < b.strainedUntil }
 
 // work does one slice, and reports whether the beat should have another.
 func (b *bank) work() (again bool) {
