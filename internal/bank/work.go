@@ -14,13 +14,12 @@ type working struct {
 	urgentAsks, newAsks queue[newAsk]
 	due                 queue[dueReview]
 
-	slices     int // that have been done in this beat; zero between beats
-	workedFrom time.Duration
-	caughtUpAt time.Duration // when the node last had no errands
-	runs       int           // since then
-
-	strainedUntil, swampedUntil time.Duration
-	accounts                    []uint32 // room to work in
+	slices        int // that have been done in this beat; zero between beats
+	workedFrom    time.Duration
+	caughtUpAt    time.Duration // when the node last had no errands
+	runs          int           // since then
+	strainedUntil time.Duration
+	accounts      []uint32 // room to work in
 }
 
 // A wish is for a new float.
@@ -44,19 +43,15 @@ const (
 	longestWork = 3 * time.Millisecond
 	// A bank is behind if its errands have not run out for so long, and through so many runs. What a stall has left takes fewer.
 	behindAfter, behindRuns = 30 * time.Millisecond, 16
-	// It is then strained for strainLasts. If that has gone on for swampedAfter, it counts as swamped for swampLasts.
-	strainLasts, swampedAfter, swampLasts = 300 * time.Millisecond, 250 * time.Millisecond, 3 * time.Second
+	// It then counts as strained for so long.
+	strainLasts = 300 * time.Millisecond
 )
 
 // notePace is told whether any errands are left.
 func (b *bank) notePace(hasErrands bool) {
-	switch b.runs++; {
-	case !hasErrands || b.caughtUpAt == 0:
+	if b.runs++; !hasErrands || b.caughtUpAt == 0 {
 		b.caughtUpAt, b.runs = b.awake, 0
-	case b.runs < behindRuns:
-	case b.awake-b.caughtUpAt > swampedAfter:
-		b.strainedUntil, b.swampedUntil = b.awake+strainLasts, b.awake+swampLasts
-	case b.awake-b.caughtUpAt > behindAfter:
+	} else if b.runs >= behindRuns && b.awake-b.caughtUpAt > behindAfter {
 		b.strainedUntil = b.awake + strainLasts
 	}
 }

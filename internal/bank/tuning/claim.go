@@ -97,6 +97,7 @@ func (d *Demand) claim(v *View) Claim {
 // seating returns what a large region claims of a bucket that it uses much, so that every gate can have some. Its calls alone would need less.
 func (d *Demand) seating(v *View) float64 {
 	const much, mostPart, callsEach = 0.12, 0.68, 5
+	const smallBucket = 100 // calls; the other regions need what they have of one
 	size, calls := v.Whole.Room, float64(v.Seats)*v.Cost
 	claim := min(mostPart*size, callsEach*calls)
 	if !v.Bucket || d.rate() < much*v.Whole.Flow || size < smallBucket*v.Cost || claim < size/4 || claim < 1.25*leastSeat*calls {

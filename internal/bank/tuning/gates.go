@@ -18,9 +18,6 @@ const (
 	ample = 5
 	// leastSeat is the fewest calls that a bucket's float must give each gate.
 	leastSeat = 2
-	// A bucket of under smallBucket calls is traded at every clump, and each trade changes its float. From severalSeats on that costs
-	// the bank more than hops would, though far fewer calls wait. So a bank keeps it in the pool only while it is swamped.
-	smallBucket, severalSeats = 100, 4
 	// lately is the part of a long window's slow count that is of the last eight seconds, if calls are steady.
 	lately = 0.4
 	// refloat is how many milliseconds after a recall the gates get a bucket's float back.
@@ -107,8 +104,7 @@ func (v *View) isAmple(float book.Share) bool { return float.Room > ample*v.Cost
 
 // worthFloating returns a float, or none if it would give each gate too little to save more messages than it costs.
 func (v *View) worthFloating(float book.Share) book.Share {
-	isChurned := v.IsSwamped && v.Seats >= severalSeats && v.Whole.Room < smallBucket*v.Cost
-	if v.Bucket && (float.Room < leastSeat*v.Cost*float64(v.Seats) || isChurned) {
+	if v.Bucket && float.Room < leastSeat*v.Cost*float64(v.Seats) {
 		return book.Share{}
 	}
 	return float

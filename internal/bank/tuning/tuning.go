@@ -39,7 +39,6 @@ type View struct {
 	Cost             float64
 	HasHome, IsHome  bool // a declared one
 	IsStrained       bool // the bank has just had more work than time
-	IsSwamped        bool // and for longer than a stall would cause
 	Seats, Regions   int
 
 	// A window's Flow is in units of a whole window, and a bucket's in units a millisecond.
