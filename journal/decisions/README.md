@@ -52,6 +52,7 @@ Each page opens with its decision and whether that still stands.
 | [jwts-after-a-restart](jwts-after-a-restart.md) | Verified JWTs outlast a restart, and good ones earn more cores |
 | [flat-policy](flat-policy.md) | Tenants and rules outside the heap, and half the time for a decision |
 | [patterns](patterns.md) | Any number of patterns in one pass, long paths, and rules past their budget |
+| [cheaper-calls](cheaper-calls.md) | A fifth off each call, from the profile of live gates, and why it is not two thirds |
 | [call-path](call-path.md) | What a call costs outside quota, and why that is not less |
 | [flat-passes](flat-passes.md) | One path from a read's bytes to the answers' bytes, and why there is no second |
 | [a-calls-way](a-calls-way.md) | One loop of decide, charge and wait, and a line for held calls |
