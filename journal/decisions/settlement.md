@@ -38,8 +38,19 @@ The judge was wrong once. A region may truthfully say `limit_reached` after an e
 ## What it costs
 
 `lab/scenarios/overload/settled.yaml` settles every call below its estimate, and `settled-plain.yaml` has the same calls with no tickets.
-At a quarter of their rate, on three cores of a busy machine, each of the two gates took 0.13 of a core for plain calls and 0.46 for settled ones, in single runs.
-Rows for the backups were the largest part of the difference, so they are now sent only a pool's level. The rest is spread evenly, and sealing and opening a ticket take 0.7 µs together.
+**We aimed for twice the cost of a plain call, and it is about four times.** These are cores of the one gate of a region, at 200,000 calls a second on the stream, in three runs of each in turn.
+The whole cluster and its load shared three cores of a busy machine, which fell behind in the second settled run and the third plain one. We have no figure from a quiet machine.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Plain | 0.20 | 0.23 | 0.30 |
+| Settled | 0.85 | 0.72, with a quarter of the calls failing | 0.91 |
+
+A plain call takes about 1 µs, and a settlement is a second request on top of it. In a profile of a run that had fallen behind, sealing and opening tickets took 12% of the gates' CPU, the bank's settling 10%, changing bills 6%,
+noting holds in the purse 4%, and the flush 3%. So no one change would meet the aim. Sealing and opening take 0.7 µs together in `BenchmarkSealAndOpen`, which alone is most of what the aim allows.
+
+The first version sent the backups a whole row for each settlement, and coding those took 8% of the gates' CPU. They are now sent only a pool's level. Crowds of settlements also share a flush, and each is decoded once.
+We expected those changes to show in the total. The machine was too noisy to show what any of them gained.
 
 ## What is left
 
