@@ -58,7 +58,7 @@ func (h *history) drainGlobal(a *account, region int) {
 func (h *history) checkGlobal(a, own *account, began book.Time, got int64) {
 	t := a.latest()
 	if a.bucket {
-		if refill := float64(t.limit) * drainFor.Seconds() / float64(a.period); float64(got) < refill/2-float64(3*t.cost+own.excess) && t.burst >= 5*t.cost {
+		if refill := float64(t.limit) * drainFor.Seconds() / float64(a.period); float64(got) < refill/2-float64(3*t.cost+own.excessSince(0)) && t.burst >= 5*t.cost {
 			h.failf("stranded: %v paid %d of a refill of %.0f", own, got, refill)
 		}
 		return
@@ -68,7 +68,7 @@ func (h *history) checkGlobal(a, own *account, began book.Time, got int64) {
 	hasEnded := slices.ContainsFunc(h.log.ledger.Summary().Posts, func(p *book.Post) bool { return len(p.Ended) > 0 })
 	switch lost := t.limit - tally.named - tally.edge; {
 	case w.End.Sub(max(w.Start, began)) < 10*time.Second && w.Start < began.Add(5*time.Second):
-	case !isFresh && (h.forfeits || hasEnded || lost > 0 && lost <= own.excess):
+	case !isFresh && (h.forfeits || hasEnded || lost > 0 && lost <= own.excessSince(w.Start)):
 	case lost > 0 && (lost > t.limit/5 || !a.period.Fleeting()):
 		h.failf("stranded: %v paid %d", own, tally.named)
 	case !tally.saidReached && tally.edge == 0 && !a.period.Fleeting():

@@ -154,7 +154,7 @@ func (d *drain) check() {
 	if a.bucket {
 		// It may have been empty, and each other region may keep a little.
 		refill := float64(t.limit) * drainFor.Seconds() / float64(a.period)
-		if float64(d.got) < refill/2-float64(3*t.cost+a.excess) && t.burst >= 5*t.cost {
+		if float64(d.got) < refill/2-float64(3*t.cost+a.excessSince(0)) && t.burst >= 5*t.cost {
 			d.failf("stranded: %v paid %d of a refill of %.0f", a, d.got, refill)
 		}
 		return
@@ -172,7 +172,7 @@ func (d *drain) check() {
 		}
 	case w.End < d.wall() && w.End.Sub(max(w.Start, d.began)) < 10*time.Second:
 	case d.forfeits && w.Start < d.began.Add(-5*time.Second):
-	case lost > 0 && lost <= a.excess && w.Start < d.began:
+	case lost > 0 && lost <= a.excessSince(w.Start) && w.Start < d.began:
 	case lost > 0:
 		d.failf("stranded: %v paid %d, and %d at edges", a, got.named, got.edge)
 	case !got.saidReached && got.edge == 0:

@@ -185,7 +185,7 @@ func (j *judge) pay(c *call, a *account, item *bank.Item) {
 		if c.sent <= r.at || c.gate.epoch < r.by.epoch || a.editedSince(r.applied) {
 			continue
 		}
-		if r.left -= item.Cost; r.left < -a.excess { // an excess is spent before other regions have paid for it
+		if r.left -= item.Cost; r.left < 0 && r.left < -a.excessSince(w.Start) { // an excess is spent before other regions have paid for it
 			j.failf("reached early: %v said so of %v at %.3f s, and it has paid such a call since", r.by, a, r.at.Seconds())
 			r.left = math.MaxInt64
 		}

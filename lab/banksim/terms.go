@@ -32,8 +32,8 @@ type account struct {
 
 	hold      uint16    // zero unless its calls are settled
 	refunds   []*refund // of a bucket
-	excess    int64     // the most that its calls can have cost beyond their holds
-	openCalls []*call   // of a subject
+	overruns  []*overrun
+	openCalls []*call // of a subject
 	mostOpen  int64
 
 	grants      []int64  // of a balance: those that stand; replaced and never edited

@@ -26,7 +26,7 @@ type effect struct {
 	account *account
 	window  book.Window // that the call was told of
 	refund  *refund     // nil if nothing can come back
-	excess  int64
+	overrun *overrun
 	isSure  bool // the refund must reach that window, if the bank answers within the hold
 	ends    book.Time
 }
@@ -42,6 +42,22 @@ func (a *account) refundedIn(from, until book.Time) (units float64) {
 	for _, r := range a.refunds {
 		if r.sent <= until && r.answered >= from {
 			units += r.units
+		}
+	}
+	return units
+}
+
+// An overrun is what a call has cost beyond its hold. It had been counted by the time that its settlement was answered.
+type overrun struct {
+	units    int64
+	answered book.Time
+}
+
+// excessSince returns the most that settlements can have added to what an account has spent, from some time on.
+func (a *account) excessSince(from book.Time) (units int64) {
+	for _, o := range a.overruns {
+		if o.answered >= from.Add(-2*tolerance) {
+			units += o.units
 		}
 	}
 	return units
@@ -121,11 +137,13 @@ func (j *judge) noteSettling(t *ticket, at *process) {
 	for _, hold := range t.Holds {
 		i := slices.IndexFunc(c.Items, func(item bank.Item) bool { return item.Account == hold.Account })
 		item := c.Items[i]
-		e := effect{account: c.payers[i], window: item.Window, excess: max(hold.Cost-hold.Units, 0), ends: c.At + 1000*book.Time(hold.Seconds)}
+		e := effect{account: c.payers[i], window: item.Window, overrun: &overrun{max(hold.Cost-hold.Units, 0), book.Never}, ends: c.At + 1000*book.Time(hold.Seconds)}
 		if item.PerSubject {
 			e.account = e.account.of(subject{c.gate.region, item.Subject})
 		}
-		e.account.excess += e.excess
+		if e.overrun.units > 0 {
+			e.account.overruns = append(e.account.overruns, e.overrun)
+		}
 		if isTimely := j.wall() <= e.ends.Add(tolerance) || !j.trueClocks; isTimely && hold.Cost < hold.Units {
 			e.refund, e.isSure = &refund{j.wall(), book.Never, float64(hold.Units - hold.Cost)}, hold.Lot == item.Window.End && !item.Shadow
 			j.allowForRefund(c, &e, item.Shadow)
@@ -170,14 +188,17 @@ func (j *judge) noteOutcome(t *ticket, sent time.Duration, isFirst, hasFailed, i
 		if e.refund != nil {
 			e.refund.answered = j.wall()
 		}
+		if j.trueClocks {
+			e.overrun.answered = j.wall()
+		}
 		if a.bucket || a.subject != nil {
 			continue
 		}
 		if e.isSure && j.wall() < e.ends.Add(-tolerance) {
 			a.tally(e.window).edge -= int64(e.refund.units)
 		}
-		if e.excess > 0 && j.wall() < w.End.Add(-5*tolerance) {
-			a.tally(w).excesses = append(a.tally(w).excesses, excess{e.excess, t.call.gate.region, t.Line})
+		if e.overrun.units > 0 && j.wall() < w.End.Add(-5*tolerance) {
+			a.tally(w).excesses = append(a.tally(w).excesses, excess{e.overrun.units, t.call.gate.region, t.Line})
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (c *checker) judgeFinality(b *book) {
 	for _, told := range b.reached {
 		start, known := b.window(told)
 		occasion := [2]int64{start, int64(told.edition)}
-		if !known || judged[occasion] || told.terms.CostFromCall || told.terms.Meter != "" || told.Sent < b.editions[told.edition].Got+loweringGrace && told.edition > 0 {
+		if !known || judged[occasion] || told.terms.CostFromCall || told.terms.Meter != "" && !told.terms.CostFromAnswer || told.Sent < b.editions[told.edition].Got+loweringGrace && told.edition > 0 {
 			continue
 		}
 		judged[occasion] = true

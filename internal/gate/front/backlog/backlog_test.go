@@ -187,3 +187,19 @@ func TestATenantThatIsAloneWaitsAsLongAsAnybody(t *testing.T) {
 		}
 	})
 }
+
+func TestAProbeThatWaitsForItsTurnPressesTheBacklog(t *testing.T) {
+	b, turn := New(1), make(chan struct{})
+	p, err := b.NewProbe(func() { <-turn })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	defer close(turn)
+	for range 1024 { // enough calls to send a marker
+		p.Count()
+	}
+	if time.Sleep(100 * time.Millisecond); !b.Pressed() {
+		t.Errorf("the marker has waited only %v", b.Waited())
+	}
+}
