@@ -41,3 +41,4 @@ Each checks the promises against a record of real processes, or tries to break t
 | [record-with-banks](record-with-banks.md) | Held, broken or not checked, for each promise, with faults aimed at banks |
 | [judges-0.4](judges-0.4.md) | A second reading of the judges and tests that changed with format 11, held restores and the proxies' new design |
 | [judges-with-banks](judges-with-banks.md) | The same for those that changed when banks replaced holders, and the stories that lost their tests |
+| [judges-with-settlement](judges-with-settlement.md) | The same for those that changed with settlement, credits, global subjects and the bank's speed |

@@ -199,6 +199,9 @@ func (s *settler) end(t ticket, hold int64) {
 	if s.exceeds && rand.IntN(4) == 0 {
 		cost = rand.Int64N(3 * estimate)
 	}
+	if rand.IntN(20) == 0 {
+		s.misdeliver(t)
+	}
 	var all sync.WaitGroup
 	for range either(0, 0, 0, 1, 2) {
 		all.Go(func() { s.settle(t, status, cost) })
@@ -213,6 +216,24 @@ func (s *settler) end(t ticket, hold int64) {
 	if rand.IntN(3) == 0 {
 		time.Sleep(ms(0, 4000))
 		s.settle(t, failedStatus, 0)
+	}
+}
+
+// misdeliver sends a ticket that is damaged, and then a whole one to another region. Their cost would show if either counted.
+func (s *settler) misdeliver(t ticket) {
+	send := func(l *line, text string) *Event {
+		e := &Event{Node: l.Name, Key: t.call.Key}
+		exchange(e, "POST", l.HTTP+"/v1/settle", map[string]string{"Tollgate-Ticket": text, "Tollgate-Cost": "1000, tokens=1000"}, nil, 3*time.Second)
+		return e
+	}
+	damaged, at := []byte(t.text), rand.IntN(len(t.text)-1) // the last letter may have bits to spare
+	damaged[at] = map[bool]byte{false: 'A', true: 'B'}[damaged[at] == 'A']
+	if e := send(pick(linesOf(regionOf(t.call.Node), s.all)), string(damaged)); decided(e) {
+		expect("a damaged ticket gets 400", e.Status == 400, e)
+	}
+	if l := pick(s.all); regionOf(l.Name) != regionOf(t.call.Node) {
+		e := send(l, t.text)
+		expect("a gate of another region says to retry a ticket", !decided(e), e)
 	}
 }
 
