@@ -119,7 +119,7 @@ func (h holding) windowOf() int64 {
 func (c *checker) judgeSettlements() {
 	family := func(e *Event) string { return strings.TrimSuffix(tenantOf(e.Key), "-parent") }
 	tries, calls := group(c.by["settlement"], func(e *Event) string { return e.Echo }), group(c.by["settler-call"], family)
-	bills := group(c.by["settler-bill"], func(e *Event) string { return e.Key })
+	bills, drains := group(c.by["settler-bill"], func(e *Event) string { return e.Key }), group(c.by["settler-drained"], family)
 	for tenant, edits := range group(c.by["settler-edit"], family) {
 		books, billed, causes := map[string]*heldBook{}, map[string][]holding{}, map[*Event][]*heldBook{}
 		for _, e := range calls[tenant] {
@@ -132,7 +132,7 @@ func (c *checker) judgeSettlements() {
 				name := h.terms.Name + " " + h.terms.subjectOf(e)
 				books[name] = cmp.Or(books[name], &heldBook{edits: edits})
 				books[name].calls, causes[e] = append(books[name].calls, h), append(causes[e], books[name])
-				if h.terms.CostFromAnswer || h.terms.FreeOn != nil {
+				if h.terms.FreeOn != nil || h.terms.CostFromAnswer && h.held() > onBill.held() { // the highest estimate is billed
 					onBill = h
 				}
 			}
@@ -144,6 +144,9 @@ func (c *checker) judgeSettlements() {
 		}
 		for _, e := range where(calls[tenant], func(e *Event) bool { return e.Reason == "limit_reached" }) {
 			c.judgeHeldRefusal(e, causes[e])
+		}
+		for _, e := range drains[tenant] {
+			c.judgeHeldDrain(e, calls[tenant], causes)
 		}
 		for name, all := range billed {
 			c.judgeSettledBill(all, edits[0].Limits[0].Meter, append(bills[name], new(Event))[0])
@@ -311,6 +314,21 @@ func (c *checker) judgeHeldRefusal(e *Event, books []*heldBook) {
 		}
 	}
 	c.test("B7 limit_reached comes only when refunds leave no room, and refused calls have paid nothing"+kind, least < 0, float64(least), note, e)
+}
+
+// judgeHeldDrain lets share_empty last only where a subject may have lost units, which is never said to be limit_reached. No more may be missing than that.
+func (c *checker) judgeHeldDrain(end *Event, calls []*Event, causes map[*Event][]*heldBook) {
+	e := calls[slices.IndexFunc(calls, func(e *Event) bool { return e.Echo == end.Echo })]
+	mayHaveLost := slices.ContainsFunc(causes[e], func(b *heldBook) bool {
+		t := b.terms()
+		if t.isGlobal() {
+			return len(c.lostLines("", b.edits[0].Sent, e.Got)) > 0
+		}
+		return t.Per != "" && !t.Open && len(c.lost(costsABank, regionOf(e.Node), b.edits[0].Sent, e.Got)) > 0
+	})
+	if c.test("B14 D25 D26 a client that retries gets its units or limit_reached within 25 s, after faults", !end.Failed || mayHaveLost, 0, c.faultsNear(0, e.Got), end); end.Failed {
+		c.judgeHeldRefusal(e, causes[e])
+	}
 }
 
 func (c *checker) mostForfeitedOf(b *heldBook, e holding) (units int64, isStated bool) {

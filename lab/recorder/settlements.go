@@ -294,7 +294,7 @@ func (s *settler) drain() {
 				s.insist(t, 200, max(s.limits[i].Cost, 1))
 			} else if isOver := t.call.Reason == "limit_reached"; isOver || t.call.Sent > lastAllow+drainPatience.Microseconds() {
 				e := *t.call
-				e.Kind, e.Failed, e.Text, e.Expires = "account-drained", !isOver, asJSON(s.limits), lastAllow
+				e.Kind, e.Failed, e.Text = "settler-drained", !isOver, asJSON(s.limits)
 				record(&e)
 				break
 			} else {
