@@ -131,7 +131,7 @@ func (b *bank) setTime(now Instant) {
 	if b.leasesEnd < b.time && b.book.Post(b.region).Line == b.line { // an estate may not know of the last leases
 		b.noteLapse()
 	}
-	if b.tookOver == 0 && b.countsFrom != 0 && b.flushed == 0 {
+	if b.tookOver == 0 && (b.countsFrom != 0 || b.stakes.made > 0) && b.flushed == 0 {
 		b.tookOver = b.time
 	}
 	if b.micros = max(b.micros, micros(b.time)*1000); now.Wall == b.time {

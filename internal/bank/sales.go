@@ -314,7 +314,7 @@ func (b *bank) try(g *guest, h *hop, mayWait, isNew bool) (answered bool) {
 			b.receipt.items = append(b.receipt.items, p.count.answer(b.time, refused))
 			b.tendStake(&p.count, b.receipt.items[i], h.again)
 			if b.stats.countSubject(&p.count, b.receipt.items[i]); item.hold != 0 {
-				b.noteSubjectHold(h, item, &p.count, outcome == Paid && !isShort, &b.receipt.items[i])
+				b.noteSubjectHold(h, item, outcome == Paid && !isShort, &b.receipt.items[i])
 			}
 			continue
 		} else if item.hold != 0 {

@@ -206,14 +206,17 @@ func (b *bank) holdsOf(account uint32, subject uint64) *subjectHolds {
 }
 
 // noteSubjectHold is called for a subject's item that has a hold, with its answer.
-func (b *bank) noteSubjectHold(h *hop, item *hopItem, c *count, isPaid bool, answer *receiptItem) {
+func (b *bank) noteSubjectHold(h *hop, item *hopItem, isPaid bool, answer *receiptItem) {
 	holds := b.holdsOf(item.account, item.subject)
 	if isPaid {
 		holds.open, holds.until = holds.open+1, max(holds.until, holdEnds(h.at, item.hold))
 	}
-	// Backups do not have the holds, so an heir cannot tell until the last bank's have ended.
-	answer.isSpent = answer.isSpent && holds.open == 0 && b.time > holdEnds(b.tookOver, item.hold)
-	if e := &c.stake; e.stake != nil { // nor can it see those of other regions
-		answer.isSpent = answer.isSpent && b.time > holdEnds(e.toldAt, item.hold)
-	}
+	answer.isSpent = answer.isSpent && b.isFinal(subjectKey{item.account, item.subject}, item.hold)
+}
+
+// isFinal reports whether nothing that a subject has paid here can come back.
+// Backups do not have the holds, so an heir cannot tell until the last bank's have ended.
+func (b *bank) isFinal(who subjectKey, hold uint16) bool {
+	isOpen := b.subjectHolds != nil && b.holdsOf(who.account, who.subject).open > 0
+	return !isOpen && (hold == 0 || b.time > holdEnds(b.tookOver, hold))
 }

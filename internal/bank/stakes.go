@@ -29,8 +29,7 @@ type stake struct {
 	spent float64
 
 	// Backups do not have these.
-	gone    float64   // all regions together are known to lack so much
-	toldAt  book.Time // when another region last raised that
+	gone    float64 // all regions together are known to lack so much; of units that may come back, it has only this region's
 	isDirty bool
 	tuning.Interest
 }
@@ -40,7 +39,8 @@ type stakeEntry struct {
 	*stake
 	*book.Account
 	row     uint32
-	inDoubt bool // so no share may leave
+	hold    uint16 // of the call that it is for, if any
+	inDoubt bool   // so no share may leave
 	base    float64
 	flow    float64 // of the whole bucket
 }
@@ -122,6 +122,7 @@ func (b *bank) fillStake(e *stakeEntry, t book.Time) bool {
 // priceStake is priceSubject for a global limit. The count's debt is all of the limit that the region cannot spend.
 func (b *bank) priceStake(item *hopItem) (c count, ok bool) {
 	e, ok := b.stakeOf(subjectKey{item.account, item.subject}, b.time, false)
+	e.hold = item.hold
 	c = count{stake: e, account: e.Account, subject: item.subject, cost: int64(item.cost), most: min(item.limit, mostUnits), isFull: e.stake == nil}
 	if !ok || c.isFull {
 		return c, ok
@@ -182,6 +183,7 @@ func (b *bank) settleStake(e *stakeEntry, h *Hold, isTimely bool) {
 	switch more := float64(h.Cost - h.Units); {
 	case more > 0:
 		if b.spend(e, more); e.left < 0 {
+			e.hold = h.Seconds
 			b.askForStake(e, tuning.Owed, -e.left)
 		}
 	case isTimely && e.Bucket:

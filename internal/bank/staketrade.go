@@ -14,6 +14,7 @@ type stakeAsk struct {
 	subjectKey
 	tuning.StakeAsk
 	gone float64
+	hold uint16
 }
 
 func (k *subjectKey) code(c *coder) {
@@ -28,6 +29,7 @@ func (a *stakeAsk) code(c *coder) {
 	c.estimate(&a.Has)
 	c.estimate(&a.Use)
 	c.units(&a.gone)
+	number(c, &a.hold)
 }
 
 // A stakeGift passes a share for the rest of its term, with the units that it has left.
@@ -86,7 +88,7 @@ func (b *bank) tendStake(c *count, answer receiptItem, again bool) {
 }
 
 func (b *bank) askForStake(e *stakeEntry, need tuning.Urgency, cost float64) {
-	ask := stakeAsk{e.subjectKey, tuning.StakeAsk{Need: need, Cost: cost, Has: e.has(), Use: e.Use(b.time)}, max(e.gone, e.spent)}
+	ask := stakeAsk{e.subjectKey, tuning.StakeAsk{Need: need, Cost: cost, Has: e.has(), Use: e.Use(b.time)}, max(e.gone, e.spent), e.hold}
 	for region := range b.routes {
 		if loose := &b.routes[region].loose; b.peers[region].line != 0 && len(loose.b) < mostLoose {
 			ask.code(loose.about(e.Account, stakeAskKind))
@@ -102,7 +104,8 @@ func (b *bank) takeStakeAsk(from int, a *stakeAsk) {
 	if !ok || e.stake == nil || e.inDoubt {
 		return
 	}
-	spare := upTo(e.has()-e.Keeps(b.time, e.has(), &a.StakeAsk), e.has())
+	e.hold = a.hold
+	isFinal, spare := b.isFinal(e.subjectKey, e.hold), upTo(e.has()-e.Keeps(b.time, e.has(), &a.StakeAsk), e.has())
 	g := stakeGift{share: min(spare, e.held()), units: spare}
 	if !e.Bucket {
 		g.share, g.units = math.Floor(g.share), math.Floor(g.units)
@@ -111,10 +114,10 @@ func (b *bank) takeStakeAsk(from int, a *stakeAsk) {
 		g.units = max(e.left-(e.held()-g.share), 0)
 	}
 	// If two regions that refuse calls each passed what they have spent to the other, neither would ever have the sum.
-	if a.Need == tuning.Dry && !e.Bucket && (from < b.region || !e.IsAsking(b.time)) {
+	if a.Need == tuning.Dry && !e.Bucket && isFinal && (from < b.region || !e.IsAsking(b.time)) {
 		g.spent = max(e.spent, 0)
 	}
-	if g.share+g.units+g.spent > 0 || e.lasts() && max(e.gone, e.spent) > a.gone {
+	if g.share+g.units+g.spent > 0 || e.lasts() && isFinal && max(e.gone, e.spent) > a.gone {
 		b.giveStake(from, &e, g)
 	}
 }
@@ -122,7 +125,10 @@ func (b *bank) takeStakeAsk(from int, a *stakeAsk) {
 // giveStake sends a gift whose amounts are set.
 func (b *bank) giveStake(to int, e *stakeEntry, g stakeGift) {
 	e.gone = max(e.gone, e.spent)
-	g.subjectKey, g.term, g.asOf, g.whole, g.gone = e.subjectKey, e.term, e.asOf, e.whole, e.gone
+	g.subjectKey, g.term, g.asOf, g.whole = e.subjectKey, e.term, e.asOf, e.whole
+	if b.isFinal(e.subjectKey, e.hold) { // the receiver would never hear of a refund
+		g.gone = e.gone
+	}
 	e.traded, e.left, e.spent = e.traded-g.share, e.left-g.units, e.spent-g.spent
 	r := &b.routes[to]
 	if r.gifts.empty() {
@@ -165,9 +171,6 @@ func (b *bank) takeStakeGift(g *stakeGift) {
 	case g.asOf < e.asOf: // the giver has opened this window without the share
 		e.left += share
 	default:
-		if g.gone > e.gone || g.spent > 0 {
-			e.toldAt = b.time
-		}
 		e.left, e.spent = min(e.left+g.units, e.whole), e.spent+g.spent
 		e.gone = min(max(e.gone, g.gone, e.spent), e.whole-e.left) // a refund may have made it too high
 	}

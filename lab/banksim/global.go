@@ -32,7 +32,7 @@ func (h *history) drainGlobal(a *account, region int) {
 		if h.now >= ends {
 			h.checkGlobal(a, own, began, got)
 			return
-		} else if left := t.limit - own.tally(w).named - own.tally(w).edge - own.excess; !a.bucket && left > 0 {
+		} else if left := t.limit - own.tally(w).named - own.tally(w).edge - own.excessSince(w.Start); !a.bucket && left > 0 {
 			cost = max(min(cost, left), left/20, 1)
 		}
 		c := &call{gate: pick(h.world, h.running(region, gate)...), accounts: []*account{a}, sent: h.now}

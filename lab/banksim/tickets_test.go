@@ -133,3 +133,28 @@ func TestATicketLastsAnHour(t *testing.T) {
 		t.Errorf("after the hour, a repeat got %+v", got)
 	}
 }
+
+// The second region is refused while the first holds everything, and has no call from the refunds until the holds have ended.
+func TestAGlobalSubjectsHoldsAreNotTakenForSpentElsewhere(t *testing.T) {
+	for _, losesItsBank := range []bool{false, true} {
+		r, item := storyOf([]int{3, 2}, book.Spec{Period: book.Month, Limit: 100, PerSubject: true, Global: true}), bank.Item{Cost: 10, Limit: 100, PerSubject: true}
+		var calls []*bank.Charge
+		for range 10 {
+			calls = append(calls, r.hold(r.otherGate(0), item))
+		}
+		if losesItsBank {
+			r.bankOf(0).kill(false)
+			r.runFor(3 * time.Second)
+		}
+		if got := r.hold(r.seated[1][0], item).Outcome; got != bank.Empty {
+			t.Errorf("while all was held, a call got the outcome %d", got)
+		}
+		for _, c := range calls {
+			r.settleAt(r.bankOf(0), c, 0)
+		}
+		r.runFor(70 * time.Second)
+		if got := r.hold(r.seated[1][0], item).Outcome; got != bank.Paid {
+			t.Errorf("reached early: with nothing spent, a call got the outcome %d", got)
+		}
+	}
+}
