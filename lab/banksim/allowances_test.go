@@ -44,7 +44,7 @@ func (t *tab) send(p *process, calls int, cost int64) (last *bank.Charge) {
 
 // drain spends all that the subject can, in ever smaller calls.
 func (t *tab) drain(p *process) {
-	for cost := int64(4096); cost > 0; {
+	for cost := int64(4096); cost > 0 && t.paid <= 2*max(t.spec.Limit, t.spec.Burst); {
 		c := t.send(p, 1, cost)
 		for c.Outcome == bank.Hops {
 			t.runFor(time.Millisecond)
