@@ -84,6 +84,7 @@ Each page opens with its decision and whether that still stands.
 | [spoe](spoe.md) | HAProxy asks in its own protocol first, on our own codec |
 | [envoy-speed](envoy-speed.md) | Envoy's whole calls are answered from the reader's buffer, together |
 | [shedding](shedding.md) | Queues are bounded by time, and a tenant's flood may wait least |
+| [shedding-by-laps](shedding-by-laps.md) | An overloaded queue decides what keeps its wait short, and refuses the rest |
 | [a-proxy-presents-a-version](a-proxy-presents-a-version.md) | HAProxy presents the highest version that its gates have answered |
 | [ratelimit](ratelimit.md) | Answering Envoy's rate limit service, and how that compares with the real one |
 | [key-prefixes](key-prefixes.md) | Test and live keys that say which they are |

@@ -1,6 +1,6 @@
 # Queues are bounded by time, and a flood may wait least
 
-**This stands.** `front/overload` chooses the calls to refuse, before they are decoded. It protects other tenants from one tenant's flood, [though not from 3.1M calls a second on one core](../measurements/five-ways-to-ask.md#overload). **When all tenants together overload a gate, it misses the goals** of keeping 80% of the rate and a p99 of 50 ms.
+**This stands, except that [an allowance for each lap](shedding-by-laps.md) now says how many calls are shed.** `front/overload` chooses the calls to refuse, before they are decoded. It protects other tenants from one tenant's flood. The figures here are from before that.
 
 **The problem.** A stream at twice its gate's capacity gave no answer within 500 ms, since shedding had a twentieth of the time. Envoy's calls were never shed for waiting. Nothing told one tenant from another.
 
@@ -47,14 +47,14 @@ The lab's Envoy also queues on its own side once a connection has 1,024 calls, a
 
 ## Which calls wait, and which are shed
 
-This adds to [the manual](../../docs/gates.md), and is true of 0.2.0.
+This adds to [the manual](../../docs/gates.md), and is true of 0.4.0.
 
 A gate has 16,384 places for calls that are waiting for a version, for quota or for costly rules. A call that finds no place is answered at once.
 A flood from one tenant cannot take them all: a tenant gets a place only while it holds fewer than are free, and
 an eighth of them are kept for each tenant's first eight calls. Unknown and revoked keys count as one tenant, and wait only if the call has `Tollgate-Max-Wait`.
 
-A gate that is past its capacity keeps its lease, and sheds calls with 503 `overloaded`. It sheds calls that have queued for 30 ms, once that has gone on for 150 ms.
+A gate that is past its capacity keeps its lease, and sheds calls with 503 `overloaded`. It begins once calls have queued for 30 ms, and that has gone on for 150 ms or the wait is growing fast. It then keeps the wait near 18 ms.
 A tenant that sends half of a listener's calls may queue for only 10 ms, and one that sends an eighth for 20, so a flood is shed before other tenants' calls.
-If refusing would take more than about half of the gate's time, flow control holds back the rest, and calls wait longer.
+If refusing would take more than about three quarters of the gate's time, flow control holds back the rest, and calls wait longer.
 Over HTTP, and at the reverse proxy, a refusal costs nearly what a decision does. So calls may queue there for 250 ms, unless they are pipelined or their tenant's flood delays others.
 The first 10,000 calls of a burst are all decided, unless they are pipelined. A call that is shed may wait up to a second for its 503.
