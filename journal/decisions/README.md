@@ -102,6 +102,7 @@ Each page opens with its decision and whether that still stands.
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
 | [settlement](settlement.md) | Tickets that carry their holds, a bit for each at the bank, debts, and open calls |
 | [banks-in-trouble](banks-in-trouble.md) | Hops that are given up, late seals, dead keepers and hand-overs |
+| [allowances](allowances.md) | How the gates of a busy region pay for subjects with no hop |
 | [global-subjects](global-subjects.md) | A subject's limit over all regions: shares by formula, which follow its calls |
 | [rows-and-seats](rows-and-seats.md) | What an idle tenant costs, how gates join and stop, and what an heir keeps of a small bucket |
 | [bank-simulation](bank-simulation.md) | The adversary that plays the real banks, and the bugs that it found |

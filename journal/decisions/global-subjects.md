@@ -45,6 +45,12 @@ A small bucket that is called from everywhere does worse than if nothing moved.
 
 The book used to forget a limit that had been raised and then lowered within a window. It now keeps a global limit's highest, and may count too high, which costs only time.
 
+## A million subjects
+
+`lab/scenarios/scale/million-subjects.yaml` had one run of 37948ffa, on 32 cores. It sent 1.4M calls at 20,000 a second, drawn from four million users who each have ten a month, so about 1.2M of them called.
+99.996% of the calls that were within their limits passed at the first try, and no answer was wrong. The busiest region's p99 was 4.6 ms. The fifteen nodes took 4.6 cores, a gate at most 389 MiB and a keeper 292, and regions sent each other 3.5 MiB a second.
+A user's first call is costly, since it writes a row on three nodes of every region. On three cores the same run was swamped, and half of its calls got 503.
+
 ## What was tried
 
 | Change | Gain |

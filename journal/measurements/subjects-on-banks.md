@@ -1,6 +1,6 @@
 # Limits for each subject, on banks
 
-**Pauses are mended, the cost is not, and past the bank's capacity a region still falls off a cliff.** The product now counts hops until their receipts, much as the patch below does. The figures are from before that.
+**These figures are from before [allowances](../decisions/allowances.md),** when every such call hopped. Pauses were mended, the cost was not, and past the bank's capacity a region fell off a cliff.
 
 Every call had a limit for its key, its user and its address, so [the region's bank](../decisions/banks.md) counted three subjects for each.
 These are single runs of 3f46955d, on eight cores of a virtual EPYC that the generator and all five regions shared. Other jobs took up to two of those cores in some runs, so trust only large ratios.
