@@ -44,6 +44,8 @@ A seat begins after every lease, which took 1.5 s, and stocking 120,000 months t
 
 With 40M keys the copy alone [took 3 s or more](gate-copy.md#the-figures), so **the bar of 3 s is still missed at that size.** We did not run it again.
 
+Stocking sooner first lost units, since a gate with no horizon yet could open no window for them. It now waits for that.
+
 We first meant to have gates take the smaller part early, on the bank's word. One slow gate would then have cost the others their parts of every window that opened meanwhile. A shorter lease loses nothing, since the bank can give the rest back.
 Asking for the seat while the copy is read would hide the last 0.6 s too, but that gate would have to answer notices with no book.
 
@@ -63,6 +65,10 @@ Receipts that wait for the backups rose by 3% and 9%. What is left on two gates 
 
 A keeper now waits 3 s for an heir's first word, where it waited 1 s, unless their link breaks. An heir that was 2.4 s late had been deposed, and the keeper made a worse bank.
 
+**That does not end the train of takeovers at the full rate.** We played `bank-faults` once at 2M calls a second, with 500,000 keys, on one machine of 32 cores. Our own time limit ended it before its verdict, so **its bars are unmeasured,** and we have only the logs.
+A gate took over within 0.4 s of the bank's kill, and of its pause. But in all four faults of a gate, the keeper then deposed the bank within 5 s, and gave the post back 4 to 6 s later.
+We infer that the gate which was left could not keep up with 860,000 calls a second, and fell silent. Gates logged 27 lost leases. A region of three gates was not tried.
+
 ## Wrong answers that were mended with these
 
 | What a caller saw | Cause | Now |
@@ -78,7 +84,12 @@ Seeds 6480 and 5611 of [the simulation](bank-simulation.md#still-wrong) no longe
 
 One run of `spendable` on three busy cores met every bar of `crash-loop`, and missed one tenant of 135 in each of `power-cut` and `kill-all-gates`. Both had just sent a burst.
 
-- A home had drawn twice what it seemed to lack, and its power cut took 1,978 of 20,000. A draw is now only what is lacking. The simulation lost 740 there and now keeps within 600, and admits as much of `real`.
+- A home had drawn twice what it seemed to lack, and its power cut took 1,978 of 20,000. A draw is now only what is lacking. The simulation lost 740 there and now keeps within 600, and admits as much of `real`. A second run met every bar of `power-cut`, `rolling` and `sigterm-shuffled`.
 - Gates keep the top-ups of a burst that is over, and lost 37 of 1,000 where 32 are allowed. That is open. Smaller top-ups gained only 2 units in simulation, so it needs a recall once an account has gone quiet.
 
 A window that begins while every node is dead is still dealt to the dead lines. To deal it anew, keepers would have to agree on the last horizon from before the outage, and give no proof until the log had that. We did not build it.
+
+## Seeds that still fail
+
+Of seeds 20,000 to 22,999 at f9153164, three fail, and none overspends. We have not traced them. In 20250 a month with tickets strands 12 of 23 units while regions retire.
+In 22183 a new subject cannot spend its whole bucket, and in 22240 a balance of credits pays a call 75 ms after `limit_reached`.
