@@ -15,9 +15,6 @@ const (
 	pulseWithin = 2100 * time.Microsecond
 	// pulseGap is the least time between two pulses that count, so that many readers cost no more than one.
 	pulseGap = 400 * time.Microsecond
-	// stayFor is how long the processor stays in use after a late pulse. Whatever made that late is probably still running, and
-	// the pulses that follow are on time only because they have this processor.
-	stayFor = 20 * time.Millisecond
 	// The runtime interrupts a goroutine that has run for 10 ms, which costs more than yielding does.
 	yieldEvery = 9 * time.Millisecond
 )
@@ -33,7 +30,6 @@ type standby struct {
 
 	mu     sync.Mutex // guards the rest, so that no pulse comes after the timer has been closed
 	pulsed time.Time
-	late   time.Time // when the last late pulse came
 	timer  int
 	hold   chan struct{} // unbuffered, and nil unless the timer is open
 }
@@ -81,19 +77,16 @@ func (s *standby) pulse() {
 	if s.hold == nil || since < pulseGap {
 		return
 	}
-	if s.pulsed = now; since >= pulseWithin {
-		s.late = now
-	}
-	if now.Sub(s.late) < stayFor {
-		return
-	}
+	s.pulsed = now
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pulseWithin))} // setting a timer clears its last expiry
 	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); errno != 0 {
 		return
 	}
-	select {
-	case s.hold <- struct{}{}:
-	default:
+	if onTime := since < pulseWithin; onTime { // after a late one, whatever made it late is probably still running
+		select {
+		case s.hold <- struct{}{}:
+		default:
+		}
 	}
 }
 

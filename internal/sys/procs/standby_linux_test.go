@@ -27,7 +27,7 @@ func TestTheSecondProcessorIsLetGoWhenPulsesStop(t *testing.T) {
 	defer spare.open()()
 	spare.allowed.Store(true)
 	for range 20 {
-		for range stayFor/time.Millisecond + 5 {
+		for range 5 {
 			Pulse()
 			time.Sleep(time.Millisecond)
 		}
