@@ -26,7 +26,8 @@ Each page opens with its decision and whether that still stands.
 | [booking](booking.md) | No edit may stall its readers, and what a tenant's token can add |
 | [joining](joining.md) | Snapshots that arrive in time, and in fewer bytes |
 | [keepers-waking](keepers-waking.md) | Fewer wake-ups, and one thread until a keeper is busy |
-| [gates-waking](gates-waking.md) | A gate takes as few threads as its load needs, and nodes move their heaps to huge pages |
+| [gates-waking](gates-waking.md) | A gate takes as few threads as its load needs, and moves its heap to huge pages |
+| [stalls-of-a-gate](stalls-of-a-gate.md) | Short time slices, and no slow moves to huge pages under load; the slow calls by cause; a turn's length at the full rate |
 | [longer-turns](longer-turns.md) | Reading a busy stream every 1.5 ms saved too little, and was undone |
 | [fewer-rounds](fewer-rounds.md) | Each commit carries the next append, and what else an idle cluster was spared |
 | [turns](turns.md) | A turn ends with a message and has one write; the curve of its length; HTTP on one core |

@@ -1,7 +1,7 @@
 # Cores of their own, and a cheaper generator
 
 **Decision, which stands.** On one machine the lab gives the keepers 5 cores in 32, the generator 8, and all gates together 19. The network between regions has its own process, on the keepers' cores.
-**The aim, a floor under 3 ms at full size, is not yet shown.**
+**The aim, a floor under 3 ms at full size, was not shown here.** [Short time slices](stalls-of-a-gate.md#the-floor) later gave one.
 
 **The problem.** In a trace of `plans`, nine calls in ten that took over 5 ms had been sent late by the generator, or had queued for a core. The generator was behind in every full-size run of `real`.
 

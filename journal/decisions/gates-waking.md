@@ -1,7 +1,7 @@
 # A gate runs on as few threads as its load needs
 
 **Decision, which stands.** A gate takes 2, 3, 4, 6 or more of Go's processors, by its recent CPU time, and all of them when it is full or calls queue. While paced readers
-are on time, one of those stands by where the scheduler cannot see it (`sys/procs`). Every node moves its dense memory to huge pages (`sys/hugeheap`).
+are on time, one of those stands by where the scheduler cannot see it (`sys/procs`). It moves its dense memory to huge pages (`sys/hugeheap`), as keepers [did too](stalls-of-a-gate.md).
 
 **The first saves 11 to 17% of a gate with up to 200,000 calls a second, and the second about 7%. The aim was half of all but quota.** Neither twice the decisions a core nor a p99.9 of 5 ms was shown here.
 
