@@ -42,3 +42,4 @@ Each checks the promises against a record of real processes, or tries to break t
 | [judges-0.4](judges-0.4.md) | A second reading of the judges and tests that changed with format 11, held restores and the proxies' new design |
 | [judges-with-banks](judges-with-banks.md) | The same for those that changed when banks replaced holders, and the stories that lost their tests |
 | [judges-with-settlement](judges-with-settlement.md) | The same for those that changed with settlement, credits, global subjects and the bank's speed |
+| [record-with-settlement](record-with-settlement.md) | Held, broken or not checked, for each promise of settlement, credits, parents and global subjects |

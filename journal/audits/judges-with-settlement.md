@@ -1,9 +1,9 @@
 # The judges, after settlement
 
 **No judge asks less of a limit that existed before, and no `B` row has weakened.** Three excuses that came with the new features were wider than their causes, and one assertion was lost in a move. All four are strict now.
-**Two promises of the manual have weakened for a busy region, D101 and D104,** and no judge had ever run in such a region.
+**Two promises of the manual have weakened for a busy region, D101 and D104,** and no scenario of faults had run in such a region.
 
-This is a reading of e73775bd..ea9f0c54, by a model that wrote none of it. The `B` and `D` rows are those of [the promises](promises-of-format-10.md). Up to 561097c4 no judge changed: `lab/banksim` gained two tests.
+This is a reading of e73775bd..4505b544, by a model that wrote none of it. The `B` and `D` rows are those of [the promises](promises-of-format-10.md). Up to 561097c4 no judge changed: `lab/banksim` gained two tests.
 
 ## Wider than their causes
 
@@ -14,12 +14,14 @@ This is a reading of e73775bd..ea9f0c54, by a model that wrote none of it. The `
 | `lab/recorder`, f314f836 | `limit_reached` need not be final for any limit with a meter, since a cheaper call may pass. | It must be, if the meter is read from the answer. Every call then holds the same estimate. |
 | `gate/front/backlog`, 0affe987 | The test of a waiting probe moved to `overload`, and no longer asserted that the backlog is pressed. | That has its own test again. |
 
+240 seeds of `lab/banksim` pass with its narrower excuses. The random histories have not been run with theirs.
+
 ## Promises that have weakened
 
 | Promise | Before | Now | Judged by |
 |---|---|---|---|
 | D101: `RateLimit` gives what a subject has left | Always | Over 30,000 subjects a second in a region, it shows a subject that is under half as nearly whole. | Nothing, at that load |
-| D104, and the manual's "any but the bank is killed: nothing" | Always | At that load a gate that dies or hangs costs every subject what a bank's crash does, and a bank's crash twice that. | `busy-subjects.yaml`, which is new. The verifier already excused `share_empty` after any gate's crash, and never `limit_reached`. |
+| D104, and the manual's "any but the bank is killed: nothing" | Always | At that load a gate that dies or hangs costs every subject what a bank's crash does, and a bank's crash twice that. | `busy-subjects.yaml` and `subjects-under-load.yaml`, which are new. The verifier already excused `share_empty` after any gate's crash, and never `limit_reached`. |
 
 Both come with 42f0fe25, for speed, and [the manual](../../docs/subjects.md#under-load) states them. No new feature needed them. The bound, D100, is the same.
 
@@ -54,7 +56,9 @@ Each of these leaves every older kind of limit as it was.
 ## The same
 
 - No scenario's bar changed, nor did `lab/spendable`, `lab/sim`, `lab/saved` or what excuses a stalled machine.
-- Four planted bugs and two rules of `lab/banksim` follow text that moved, with the same effect. None was dropped. Five more stories may now witness a rule.
+- Five planted bugs and two rules of `lab/banksim` follow text that moved, with the same effect. None was dropped. Five more stories may now witness a rule.
 - The scripts of the command expect a column for meters, two more changes in one folder, and a longer message about scopes.
-- The tests of `sys/procs` give other loads for the same numbers of processors, since a gate now keeps them half idle (c611757c). That is tuning, and no promise.
+- The tests of `sys/procs` changed with its tuning, and went back with it.
+- 13fba340 reversed one case of a test that was an hour old. A limit that is put back lower is a lowering again, as in the last release.
+- Two drains of `lab/banksim` changed how they call, and no check. ea9f0c54 added a cause of slow calls to the report, which no bar reads.
 - Other tests changed only with the signatures of what they call.

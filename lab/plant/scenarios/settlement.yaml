@@ -10,5 +10,6 @@ tenants:
   - {name: bucket, limits: [{limit: 10, window: 1s, burst: 300, cost: 40, cost_from_answer: true, hold: 5s}], traffic: *busy}
   - {name: keys, keys: 2, limits: [{limit: 200, window: 24h, per: key, cost: 40, cost_from_answer: true, hold: 5s}], traffic: *busy}
   - {name: open, count: 2, limits: [{limit: 4, open: true, hold: 3s}], traffic: *busy}
+  - {name: stuck, count: 2, limits: [{limit: 3, open: true, hold: 30s}], traffic: *busy}
 faults:
   - {at: 15s, do: kill, target: us-east/bank, for: 1s}
