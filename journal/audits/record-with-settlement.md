@@ -1,6 +1,6 @@
 # A record of settlement
 
-**No bound was passed, no credit was made, and no settlement counted twice or was lost. One wrong answer was found, and [is fixed](#the-wrong-answer).** Cuts inside a region [were not played](#not-checked), and the runs were not repeated after that fix.
+**No bound was passed, no credit was made, and no settlement counted twice or was lost. One wrong answer was found, and [is fixed](#the-wrong-answer).** Cuts inside a region [were not played](#not-checked), and the runs were not repeated after that fix. Three smaller things are [open](#open).
 
 The record was made by a model that had written none of the product. All runs had real processes in five regions, on three cores of a busy machine, so none says anything of the full rate.
 
@@ -70,6 +70,10 @@ Since edc2f407 a region tells what is gone only while none of its own part can c
 - A restore from a backup, `undo` and `replay` of grants, wrong clocks, retired regions, fronts, and shadows that settle.
 - Settling by the gate's proxy or a middleware, under faults.
 - A lowering within a window that has holds. Both judges go by its highest limit.
+
+## Open
+
+Seed 22240 of `lab/banksim` still fails. A balance that had been reopened after a restore said `limit_reached` while two other regions reported 6 of its units unspent, and one of them paid a call 75 ms later. It is not traced further, and nothing was overspent.
 
 Two gaps were read in the code, and not played:
 
