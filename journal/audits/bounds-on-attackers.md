@@ -92,3 +92,16 @@ A caller with a valid key can hold the connections that no other tenant needs, u
 So set that to suit your memory, or put [another proxy](../../docs/proxies.md) in front of the gate, if you do not trust your tenants that far.
 
 Every parser of what comes from a network or a disk has a fuzz target, and `make fuzz` runs them all.
+
+## Each flood, and what is left
+
+This adds to [the manual](../../docs/threats.md).
+
+| A flood of | What stops it | What is left |
+|---|---|---|
+| Connections to a keeper, or to a gate's gRPC port or proxy | Each port holds 1,024 that have not authenticated, and closes those from the busiest network first. Links that are up stay up. | A flood that outruns the processor delays every new connection. Handshakes that look honest can [keep out a distant client](../../docs/known-issues.md), unless it is a node, or the command or TypeScript client with your `ca.pem`, and the attacker lacks that file. |
+| Calls to a gate's `http`, `grpc` or `spoe` port | Nothing, since these ports ask for no credentials. | Whoever reaches `grpc` can spend [the limits of Envoy's descriptors](../../docs/ratelimit.md). Other callers get `overloaded`, or cannot connect. TLS handshakes held calls for up to a second. Allow 1 GiB for 800 hostile gRPC connections, and 480 KiB for each one more. |
+| Calls to a gate's [reverse proxy](../../docs/checks.md#the-reverse-proxy) | A call has at most 100 headers, and a refused one is dropped after 10 s. The gate keeps its lease. | That port's other callers slow down. A valid key can hold the connections and [the memory for calls](../../docs/checks.md#the-reverse-proxy) that no other tenant needs. |
+| Forged JWTs | They are [verified apart from other calls](../../docs/callers.md#what-it-costs). | A flood from many addresses gets most honest callers with new tokens `overloaded`. |
+| A tenant's costly edits | Keepers estimate each edit's cost, measure it, and [hold the tenant back](../../docs/api.md#limits-on-requests). | Up to 80 edits at each keeper may be admitted before a wrong estimate shows. |
+| New sessions | `sessions_per_second` bounds a tenant at each gate, and `max_sessions` the total. | Sessions take memory at every gate, so set `max_sessions` to suit it. |

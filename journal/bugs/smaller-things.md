@@ -23,3 +23,19 @@ This adds to [the manual](../../docs/known-issues.md), and is kept current. Thes
 | A flood of handshakes [keeps a distant client out](k1-k5-strangers-connections.md). | Firewall it, or use our clients with `ca.pem`. |
 | An edit that names a future key's id [is rejected](te6-decoy-deflects-a-limit.md), if its tenant has made a key of that id. | Put the key first, or revoke the decoy. |
 | Bills [wait for gates](format-8-gates-awaited.md) that were running when a cluster of 0.1.0 was migrated with `--forfeit`. | Stop gates before keepers, and do not force it. |
+
+## Bugs that other pages describe
+
+This adds to [the manual](../../docs/known-issues.md).
+
+These are open, and the page of the manual that each concerns says so.
+
+| Bug | What to do |
+|---|---|
+| In a migration, a late or absent region holds up limits for 30 s and costs buckets their savings, a crashed gate shuts out its region's subjects, and `--forfeit` closes windows. | Follow [the steps](../../docs/upgrades.md#from-010-020-or-030). |
+| After three voters were down, the cluster [waits for all five](../decisions/restart.md). | Start them, or [vouch](../../docs/runbook.md#a-total-power-cut). |
+| A `vouch` with most disks lost [closes every window](c14-vouch-closes-windows.md), even if no change was lost. | `tollgate limit reopen --all` |
+| nginx passes on [unknown `Tollgate-*` headers](unknown-headers.md). | Trust only [those that it sets](../../docs/proxies.md#what-each-side-sees). |
+| Turning on autoscaling through `helm template` [leaves one gate](chart-dropped-values.md). | Have the tool leave `replicas` alone. |
+| Middlewares of 0.1.0 [send a bad credential as none](cl11-old-clients-and-anonymity.md). | Upgrade them before you make a tenant anonymous. |
+| The gate's proxy gives [400 to a caller's `Tollgate-Cost`](ev2-facts-dropped-in-silence.md), on a limit with `costFromCall`. | Use a proxy that drops the header. |

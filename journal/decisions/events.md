@@ -69,3 +69,12 @@ Addresses are vetted as issuers' are, by the same code. The secret must be known
 - A cursor given to `webhook create` was first checked against the head's position, which is set only at the end of a batch. A keeper that replayed its log in one batch refused the command, and numbered every later event differently.
   The test that reads on at every keeper after a kill found it, through the hash in the cursor.
 - The first table of webhooks took a letter that regions had. A restore found it.
+
+## What events leave out
+
+This adds to [the manual](../../docs/events.md).
+
+`replaced` has what the audit trail has. So it lacks imported keys, and keys after the first 100 changes of an operator's edit. If the trail has dropped an edit, its event has `changesDropped`.
+
+Refusals are counted, so that a flood cannot fill the stream. Each keeper tells of a caller's first at once, and of the rest after 1, 2 and 4 s, and so on up to once a minute.
+All callers with no valid token are the actor `unknown`. Beyond 50 tenants' tokens and 50 operators at once, the rest are `others`. A keeper that crashes loses the counts that it was holding back.

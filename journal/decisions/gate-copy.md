@@ -99,3 +99,10 @@ If the copy is too old, damaged, from before a restore or of another cluster, th
 - **Give each gate its own folder,** which only its user can write. The copy holds rules, limits and ids, but no secret. Its checksums find damage, and not tampering.
 - **You may delete the copy, but not the files beside it,** which can hold quota and usage that no keeper has yet.
 - If the disk is full, slow or missing, the gate goes on deciding, logs a warning and tries again later. `tollgate_gate_copy_current` is then 0.
+
+## Starting many empty gates
+
+This adds to [the manual](../../docs/sizing.md).
+
+- **Empty gates that start together pass a snapshot to each other,** so their keeper sends only a few. Of forty at 40M keys, most took 14 to 40 s. Only a gate with `data` gives pieces, and it needs room for twice the snapshot and 256 MiB more.
+- **Of fronts, and gates with no `data`, start at most 20 at once for each Gbit/s of the keeper's link.** It sends up to 48 snapshots at once, and breaks each off after three minutes. A gate resumes a broken snapshot if it reaches the same keeper again within 3 s.

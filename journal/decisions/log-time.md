@@ -62,3 +62,12 @@ In the first case calls must be billed on the new day, sessions must last from t
 This adds to [the manual](../../docs/guarantees.md).
 
 - **Most wrong clocks are caught,** since a node does not believe one that steps, or strays from the majority's. It misses a keeper that starts with an error of less than the tolerance plus half the round trip to its nearest neighbour, and that keeper's gates follow it.
+
+## After the time is put back
+
+This adds to [the manual](../../docs/runbook.md).
+
+Putting the time back closes every open window, [as a restore does](../../docs/runbook.md#limits-after-a-restore). It also closes each future window that the log ran through, and `tollgate status` says when those come.
+The reopening grants these their whole limit again, so their answers state twice the usual limit. Windows that the log leapt over are unharmed.
+
+A backup that was taken while the log was ahead keeps that time, so restore it and then put the time back. Future windows that were used after the backup may be spent again.

@@ -86,3 +86,17 @@ This adds to [the manual](../../docs/upgrades.md#from-010-020-or-030), and is ke
 
 With 120,000 tenants that each had a bucket and a month, and 4.8M keys, step 1 took 15 s, step 3 took 4 s and 0.8 GB of memory, and step 4 took 15 s.
 That was one run, with five keepers and ten gates on 12 cores of a busy machine.
+
+## The steps from a backup
+
+This adds to [the manual](../../docs/upgrades.md).
+
+Take the backup ten seconds after every gate has stopped. Move every keeper's `log` and `state` folders aside, run `tollgate migrate --backup FILE` on one voter, and go on at [step 4](../../docs/upgrades.md#from-010-020-or-030).
+Limits come across as from a disk. A backup holds no usage, so on new machines copy the files of every old keeper's `usage` folder into one new keeper's.
+
+## What does not come across exactly
+
+This adds to [the manual](../../docs/upgrades.md).
+
+A bucket that fills within ten seconds counts as empty at the stop, and so is full again by the start. Homes that were learnt from calls are learnt again.
+A shadow limit goes on with what the old release had counted, which for 0.1.0 and 0.2.0 may lack some calls.

@@ -81,3 +81,13 @@ Every gate reads every tenant's rules, so Tollgate takes only the part of Cedar 
 
 Builds from before the first release accepted these, and a rule that they saved stays. Where a call reaches the refused part, that rule fails with an error: a
 `forbid` denies the call, and a `permit` is skipped. **Before you upgrade, run the new release's `tollgate rule check`,** which lists such rules.
+
+## Rules that get a warning, or are refused
+
+This adds to [the manual](../../docs/rules.md).
+
+A rule with a test that is never true is saved with a warning, which the commands print and `Apply` returns, since a `forbid` that depends on it forbids nothing.
+Examples are `context has ammount`, a key's id or a tag's name with capitals, a host with capitals or a port, `context.ip ==` a range, and a path that is still encoded.
+
+An operator's rule is refused if it restricts a plan that does not exist, so put the plan first.
+A new `forbid` is refused if it has a path in a router's syntax, such as `/charges/{id}`, `/charges/:id`, or `*` after `==`. Write `resource.path like "/charges/*"`. Such a `permit` gets a warning, and so does a `forbid` that is saved already, or that `undo` or `replay` brings back.
