@@ -170,6 +170,8 @@ func TestAnAllowNamesNoVersionWhoseLimitWasSpentElsewhere(t *testing.T) {
 			time.AfterFunc(10*ms, func() { r.front.cutOff(false) })
 			if a := r.front.call(); a.Reason != policy.Allowed || a.Version < raised {
 				r.Errorf("call 101 of 100 got %q at version %d", a.Reason, a.Version)
+			} else if w := a.Windows[0]; w.Limit != 5000 || w.Remaining < 4000 {
+				r.Errorf("at the version of the raise, an allow has %+v", w)
 			}
 			time.Sleep(10 * ms)
 		}, perMinute(100))

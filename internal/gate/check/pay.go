@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate/tollgate/api/batch"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/policy"
+	"github.com/tollgate/tollgate/internal/sys/clock"
 	"github.com/tollgate/tollgate/internal/wire/banklink"
 )
 
@@ -77,7 +78,7 @@ func (k *Checker) takeReceipt(c *Call, a *Answer) {
 	a.state = ready
 	if now := k.clock.Now(); now.Mono < a.leasedUntil && !k.mayHaveSpentARaise(c, a) {
 		a.At = now
-	} else if k.decide((*policy.Policy).Decide, c, now, a); !a.owesAsCharged() {
+	} else if !k.decideAgain(c, now, a) {
 		if a.Reason != policy.Stale {
 			a.Overrule(policy.QuotaUnavailable, nil)
 		}
@@ -89,6 +90,26 @@ func (k *Checker) takeReceipt(c *Call, a *Answer) {
 	} else {
 		k.answerOrHold(a)
 	}
+}
+
+// decideAgain decides a call whose charge has its outcome, and restates that for the version which the answer now names.
+// It fails if the call no longer owes what it was charged.
+func (k *Checker) decideAgain(c *Call, now clock.Instant, a *Answer) bool {
+	ch, chargedAt := &a.charge, a.Version
+	if k.decide((*policy.Policy).Decide, c, now, a); !a.owesAsCharged() {
+		return false
+	}
+	if a.Version != chargedAt && ch.Outcome == bank.Reached {
+		ch.Outcome = bank.Empty // this version's limit may have room
+	}
+	for i := range ch.Items {
+		item, limit := &ch.Items[i], int64(a.Limits[i].Units)
+		if item.Period == 0 {
+			item.Remaining = max(item.Remaining+limit-item.Limit, 0)
+		}
+		item.Limit = limit
+	}
+	return true
 }
 
 // mayHaveSpentARaise reports whether a call has been paid for from a limit that is higher now than at its version.
