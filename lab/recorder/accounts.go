@@ -67,7 +67,7 @@ func (c *cluster) playAmidBankFaults(life time.Duration, tenant func(context.Con
 	for _, g := range c.gates {
 		l := dial(g)
 		defer l.close()
-		lines = append(lines, l)
+		lines, l.proxies[byProxy] = append(lines, l), proxyAddress(g)
 	}
 	beginning, stop := context.WithTimeout(ctx, *length)
 	defer stop()

@@ -254,14 +254,7 @@ func (s *survivor) restoreBackup(times int) {
 		if n > 0 {
 			s.editInVain()
 		}
-		s.fault("kill", s.keeperNames()...)
-		usage, restored := fmt.Sprint(s.dir, "/usage", s.ids.Add(1)), pick(s.keepers)
-		must(os.CopyFS(usage, os.DirFS(restored.Data+"/usage")))
-		s.fault("wipe", s.keeperNames()...)
-		out, err := exec.Command(program, "restore", file, "--none-missing", "--config", restored.Config).CombinedOutput()
-		expect("D75 a backup can be restored", err == nil, &Event{Text: string(out)})
-		must(os.CopyFS(restored.Data+"/usage", os.DirFS(usage)))
-		s.fault("start", s.keeperNames()...)
+		s.restoreKeepers(file, "--none-missing")
 		s.settle()
 	}
 	after := s.states()
@@ -286,6 +279,18 @@ func (s *survivor) restoreBackup(times int) {
 	reopened := s.spendSome(tenant+":k", 200)
 	e.Text += fmt.Sprint(spent, " were spent before, and ", reopened, " after")
 	expect("D32 reopen gives back what is not known to be spent, and no more than the limit", e.Limit == 0 && reopened >= 100-spent && reopened <= 100, e)
+}
+
+// restoreKeepers kills every keeper, and starts them from a backup and one keeper's usage.
+func (s *survivor) restoreKeepers(file string, flags ...string) {
+	s.fault("kill", s.keeperNames()...)
+	usage, restored := fmt.Sprint(s.dir, "/usage", s.ids.Add(1)), pick(s.keepers)
+	must(os.CopyFS(usage, os.DirFS(restored.Data+"/usage")))
+	s.fault("wipe", s.keeperNames()...)
+	out, err := exec.Command(program, append([]string{"restore", file, "--config", restored.Config}, flags...)...).CombinedOutput()
+	expect("D75 a backup can be restored", err == nil, &Event{Text: string(out)})
+	must(os.CopyFS(restored.Data+"/usage", os.DirFS(usage)))
+	s.fault("start", s.keeperNames()...)
 }
 
 // rollBack puts back old copies of some keepers' disks, and empties the rest, while some gates are stopped.

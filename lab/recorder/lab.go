@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -78,7 +79,7 @@ func serve() {
 			g.MaxSessions = fewSessions
 		} else if *profile == "details" {
 			tuneForDetails(g)
-		} else if *profile == "brief" || *profile == "histories" || *profile == "accounts" || *profile == "settlements" {
+		} else if slices.Contains([]string{"brief", "histories", "accounts", "settlements", "restores"}, *profile) {
 			g.DrainDelay = 0
 		}
 	}

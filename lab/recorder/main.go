@@ -10,6 +10,7 @@
 //	go run ./lab/recorder -faults histories -fronts 1 -seed 1 -for 10m -out /tmp/record.jsonl
 //	go run ./lab/recorder -faults accounts -amid takeovers,rifts -gates 3 -lanes 80 -out /tmp/record.jsonl
 //	go run ./lab/recorder -faults settlements -amid harmless,takeovers -gates 3 -lanes 34 -out /tmp/record.jsonl
+//	go run ./lab/recorder -faults restores -for 3m -out /tmp/record.jsonl
 //	go run ./lab/recorder -judge /tmp/record.jsonl
 //	go run ./lab/recorder -judge /tmp/record.jsonl -doctored
 //
@@ -102,7 +103,7 @@ var (
 	eventsMu sync.Mutex
 	web      = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	seed     = flag.Uint64("seed", 1, "of the faults")
-	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps, crowds, severs, smallprint, vandals, rolls, deaths, farewells, fronts, shedding, retirements, histories, accounts, settlements or brief")
+	profile  = flag.String("faults", "mixed", "none, reloads, floods, clean, deploys, gates, keepers, cuts, bills, replace, slow, mixed, members, clocks, partings, outages, naps, tangles, knots, frays, snarls, splits, blackouts, copies, storm, power, renewals, disks, far, exile, thief, vouch, upgrade, disasters, leaps, details, ages, burdens, sweeps, crowds, severs, smallprint, vandals, rolls, deaths, farewells, fronts, shedding, retirements, histories, accounts, settlements, restores or brief")
 	then     = flag.String("then", "", "the `profile` of the faults that follow an upgrade, if not its own")
 	amid     = flag.String("amid", "", "the `profile` of faults to play between the steps of an upgrade, if any; in the profiles accounts and settlements a list of none, harmless, takeovers, rifts, losses or their kinds")
 	linger   = flag.Duration("linger", 0, "how long an upgraded cluster has overlapping faults before the finish, which a silent region and a stopped gate then miss")
@@ -115,7 +116,7 @@ var (
 // These profiles have clients of their own, and make their comparisons on the spot.
 var ownScripts = map[string]func(*cluster){"disasters": playDisasters, "leaps": playLeaps, "crowds": playCrowds, "details": playDetails, "ages": playAges, "burdens": playBurdens, "sweeps": playSweeps,
 	"smallprint": playSmallPrint, "vandals": playVandals, "shedding": playShedding, "retirements": playRetirements, "histories": playHistories, "accounts": playAccounts,
-	"settlements": playSettlements}
+	"settlements": playSettlements, "restores": playRestores}
 
 func now() int64 { return wall().UnixMicro() }
 

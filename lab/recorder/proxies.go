@@ -46,6 +46,10 @@ func serveAPI() string {
 			echoUpload(w, r)
 			return
 		}
+		if r.URL.Path == pricedPath {
+			answerWithCost(w, r)
+			return
+		}
 		if r.Method == "CONNECT" {
 			r.Body = http.NoBody
 		}

@@ -123,7 +123,7 @@ func (c *checker) judgeSettlements() {
 	for tenant, edits := range group(c.by["settler-edit"], family) {
 		books, billed, causes := map[string]*heldBook{}, map[string][]holding{}, map[*Event][]*heldBook{}
 		for _, e := range calls[tenant] {
-			h := holding{Event: e, ending: endingOf(tries[e.Echo])}
+			h := holding{Event: e, ending: endingOf(c.withProxiesResults(tries[e.Echo]))}
 			if e.Reason == "unsent" || e.Status == 401 {
 				continue
 			}
@@ -183,7 +183,7 @@ func (c *checker) lost(least cost, region string, from, to int64) []loss {
 
 func (c *checker) judgeTries(h holding) {
 	for _, e := range h.tries {
-		if decided(e) {
+		if decided(e) && e.Who != byProxy {
 			isForgotten := e.Status == 410 && len(c.lostLines(regionOf(h.Node), h.Sent, e.Got)) > 0
 			c.test("a genuine ticket gets 204, unless its region has since lost its bank and every backup", e.Status == 204 || isForgotten, 0, c.faultsNear(h.Sent, e.Got), h.Event, e)
 		}
@@ -376,7 +376,7 @@ func (c *checker) judgeSettledBill(calls []holding, meter string, bill *Event) {
 			held = map[bool]int64{true: 1}[meter == ""]
 		}
 		if h.Status == 0 {
-			most, mostCalls = most+max(held, 2*estimate), mostCalls+1
+			most, mostCalls = most+max(held, 2*estimate, h.real()), mostCalls+1
 		}
 		if h.Status != 200 {
 			continue
@@ -395,6 +395,9 @@ func (c *checker) judgeSettledBill(calls []holding, meter string, bill *Event) {
 		}
 	}
 	units, kind := int64(bill.Bill[meter]), map[bool]string{true: " (to the unit)", false: " (but for crashes and lost answers)"}[least == most]
+	if slices.ContainsFunc(calls, func(h holding) bool { return h.Who == byProxy }) {
+		kind += " (by the gate's proxy)"
+	}
 	note := fmt.Sprint(tenantOf(calls[0].Key), " has ", bill.Left, " calls and ", units, " units; its clients saw ", fewest, " to ", mostCalls, " and ", least, " to ", most,
 		c.faultsNear(calls[0].Sent, calls[0].Sent+2*settlerLife.Microseconds()))
 	c.test("B7 a bill has each settlement once"+kind, least <= units && units <= most && fewest <= bill.Left && bill.Left <= mostCalls, float64(max(least-units, units-most)), note)

@@ -16,8 +16,8 @@ import (
 )
 
 // The profile settlements has the faults of the profile accounts. Each tenant is new, and has limits that settle. Its tickets are settled
-// soon, late or never, and often at several gates. Once the faults are over, old tickets are sent again, what is left is spent, and the
-// bill is read. settledbooks.go judges the record.
+// soon, late or never, and often at several gates, or else by the gate's proxy. Once the faults are over, old tickets are sent again,
+// what is left is spent, and the bill is read. settledbooks.go judges the record.
 
 const (
 	estimate     = 10
@@ -115,7 +115,11 @@ func (s *settler) play(ctx context.Context, r *rand.Rand, limits []definition) {
 	calling, stop := context.WithTimeout(ctx, settlerLife)
 	defer stop()
 	var calls sync.WaitGroup
-	calls.Go(func() { every(calling, settlersGap, func() { s.end(s.call(pick(s.lines), s.tenant), hold) }) })
+	call := func() { s.end(s.call(pick(s.lines), s.tenant), hold) }
+	if r.IntN(3) == 0 {
+		call = func() { s.callThroughProxy(pick(s.lines)) }
+	}
+	calls.Go(func() { every(calling, settlersGap, call) })
 	for edit, n := among(r, settlersEdits...), 0; edit != "none" && sleep(calling, time.Duration(500+r.IntN(6000))*time.Millisecond); n++ {
 		edited, isUndone := slices.Clone(limits), n%2 == 1
 		for i := range edited {
@@ -195,10 +199,7 @@ func (s *settler) end(t ticket, hold int64) {
 		return
 	}
 	time.Sleep(either(0, ms(0, 50), ms(0, 400), ms(0, 400), ms(0, 1500), ms(0, 1500), ms(0, int(hold)*1400)))
-	cost, status := either(0, 1, 2, rand.Int64N(5)), either(200, 200, 200, failedStatus) // no estimate is below 4
-	if s.exceeds && rand.IntN(4) == 0 {
-		cost = rand.Int64N(3 * estimate)
-	}
+	status, cost := s.drawOutcome()
 	if rand.IntN(20) == 0 {
 		s.misdeliver(t)
 	}
@@ -217,6 +218,13 @@ func (s *settler) end(t ticket, hold int64) {
 		time.Sleep(ms(0, 4000))
 		s.settle(t, failedStatus, 0)
 	}
+}
+
+func (s *settler) drawOutcome() (status int, cost int64) {
+	if cost = either(0, 1, 2, rand.Int64N(5)); s.exceeds && rand.IntN(4) == 0 { // no estimate is below 4
+		cost = rand.Int64N(3 * estimate)
+	}
+	return either(200, 200, 200, failedStatus), cost
 }
 
 // misdeliver sends a ticket that is damaged, and then a whole one to another region. Their cost would show if either counted.
