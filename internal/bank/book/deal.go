@@ -64,9 +64,10 @@ func (b *Book) dealIndex(t Time) int {
 	return sort.Search(last, func(i int) bool { return b.deals[i+1].From > t })
 }
 
-// IsDealtFrom reports whether any deal has a region, from some time on.
+// IsDealtFrom reports whether any deal may have a region, from some time on. One that is unsealed may yet be put off.
 func (b *Book) IsDealtFrom(region int, t Time) bool {
-	return slices.ContainsFunc(b.deals[b.dealIndex(t):], func(d *Deal) bool { return d.Lines[region] != 0 })
+	first := min(b.dealIndex(t), max(len(b.deals)-len(b.unsealedDeals())-1, 0))
+	return slices.ContainsFunc(b.deals[first:], func(d *Deal) bool { return d.Lines[region] != 0 })
 }
 
 // dealUntil returns when the deal with some index ends.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 )
 
 func TestAThirteenthRegionTakesThePlaceOfOneThatIsGone(t *testing.T) {
@@ -29,4 +31,19 @@ func TestAThirteenthRegionTakesThePlaceOfOneThatIsGone(t *testing.T) {
 			t.Error("the new region has no bank")
 		}
 	}
+}
+
+// A slow log's seal can put a deal off, and an account that is born meanwhile is dealt to the old lines.
+func TestARetiredRegionsLineEndsOnlyOnceTheDealWithoutItIsSealed(t *testing.T) {
+	r := newRig("a", "b")
+	r.entry(func() { r.SetRetiring("b", true) })
+	r.deal(1)
+	end := func() Line {
+		r.wait(2 * Lead)
+		r.command(&nodev1.BankCommand{Region: "b", Sender: 2, Ending: &nodev1.Ending{Post: r.b.Post(1).Number}})
+		return r.b.Post(1).Line
+	}
+	equal(t, "the line before the seal", end(), 2)
+	r.sealAll()
+	equal(t, "the line after the seal", end(), 0)
 }

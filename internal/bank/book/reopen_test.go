@@ -169,6 +169,7 @@ func TestARetiringRegionsLineEndsAndNoneBegins(t *testing.T) {
 	end(1, &nodev1.Ending{Post: 1})
 	equal(t, "line, while it is dealt", r.b.Post(0).Line, 1)
 	r.command(&nodev1.BankCommand{Presence: &nodev1.BankPresence{Regions: []uint32{1}}})
+	r.sealAll()
 	r.wait(2 * Lead)
 	end(1, &nodev1.Ending{Post: 1})
 	r.found("a")
