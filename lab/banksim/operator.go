@@ -182,7 +182,8 @@ func (h *history) retire(region int) {
 	}
 	h.retiring[region] = true
 	name, deadline := regionName(region), h.now+patience
-	h.log.submit(func() { h.log.ledger.SetRetiring(name, true) })
+	isSaved := false
+	h.log.submit(func() { h.log.ledger.SetRetiring(name, true); isSaved = true })
 	var look func()
 	look = func() {
 		for _, p := range h.where(func(p *process) bool { return p.region == region && p.role != keeper }) {
@@ -190,7 +191,7 @@ func (h *history) retire(region int) {
 				h.stopCleanly(p, false)
 			}
 		}
-		if h.log.post(region).HasUnits() && h.now < deadline {
+		if (!isSaved || h.log.post(region).HasUnits()) && h.now < deadline {
 			h.after(200*time.Millisecond, look)
 			return
 		}
