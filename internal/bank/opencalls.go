@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // A limit on open calls is not divided: every call hops, takes a place at the bank, and is answered once the backups have that.
@@ -166,11 +167,23 @@ func (b *bank) pricePlace(h *hop, item *hopItem, a *book.Account) (p placing, ok
 	p.free = max(item.limit-o.totals[p.subjectKey], 0)
 	isCrowded := o.allCounts >= mostPlaceCounts && o.counts[item.account] >= ownPlaceCounts
 	// Nobody knows how many calls an earlier line has left open.
-	if isCrowded || b.mayHaveBeenCounted(a) && b.time <= holdEnds(b.countsFrom, item.hold) {
+	if isCrowded || b.mayHaveBeenCounted(a) && b.mayHaveEarlierCalls(item, a) {
 		p.free = 0
 	}
 	p.isFull = p.free == 0 && item.cost > 0
 	return p, true
+}
+
+// mayHaveEarlierCalls reports whether a call from before the line began may still be open, by any hold that the limit has had.
+func (b *bank) mayHaveEarlierCalls(item *hopItem, a *book.Account) bool {
+	for t := max(b.time-1000*policy.MaxHoldSeconds, a.Born); t < b.countsFrom; {
+		r, ok := b.book.RegimeAt(item.account, t)
+		if !ok || r.Since > t || b.time <= holdEnds(min(r.Until, b.countsFrom), uint16(r.Cost)) {
+			return true
+		}
+		t = r.Until
+	}
+	return b.time <= holdEnds(b.countsFrom, item.hold)
 }
 
 // answerPlace takes the place if the call is paid for.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
@@ -155,6 +156,40 @@ func TestAGlobalSubjectsHoldsAreNotTakenForSpentElsewhere(t *testing.T) {
 		r.runFor(70 * time.Second)
 		if got := r.hold(r.seated[1][0], item).Outcome; got != bank.Paid {
 			t.Errorf("reached early: with nothing spent, a call got the outcome %d", got)
+		}
+	}
+}
+
+func TestANewLineWaitsForCallsThatBeganBeforeTheirHoldWasShortened(t *testing.T) {
+	withHold := func(seconds uint32) book.Spec {
+		return book.SpecOf(&tollgatev1.Limit{Open: true, Limit: 1, HoldSeconds: seconds})
+	}
+	for _, edits := range []int{1, 5} {
+		r, item := storyOf([]int{2}, withHold(0)), bank.Item{Cost: 1, Limit: 1, PerSubject: true}
+		ends := r.now + time.Minute
+		if got := r.hold(r.bankOf(0), item).Outcome; got != bank.Paid {
+			t.Fatalf("the first call got the outcome %d", got)
+		}
+		for i := range edits {
+			r.log.submit(func() { r.log.ledger.Edit(1, withHold(uint32(edits-i))) })
+			r.runFor(6 * time.Second)
+		}
+		for _, p := range slices.Clone(r.processes) {
+			p.kill(false)
+			p.restart()
+		}
+		isPaidAt := func(at time.Duration) bool {
+			r.runUntil(at)
+			item.Hold = 1
+			c := r.begin(r.bankOf(0), item)
+			r.runFor(bank.HopTimeout)
+			return c.Outcome == bank.Paid
+		}
+		if isPaidAt(ends - time.Second) {
+			t.Errorf("overspent: after %d edits, two calls are open", edits)
+		}
+		if !isPaidAt(ends + 5*time.Second) {
+			t.Errorf("after %d edits, the place is not free once the first hold has ended", edits)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
+	"github.com/tollgate/tollgate/internal/policy"
 )
 
 // A Ledger applies the log's entries to a Book. Every keeper that applies the same entries has the same one.
@@ -207,7 +208,7 @@ type Spec struct {
 	// An edit cannot change the period, PerSubject, Global, or whether Burst is zero.
 	Period             Period
 	PerSubject, Global bool
-	Limit, Burst, Cost int64
+	Limit, Burst, Cost int64 // the Cost of an open call is the seconds of its hold
 	Shadow             bool
 	// Slot is zero unless the account takes Limit, Burst, Cost and Shadow from that slot, which must have been put.
 	Slot uint32
@@ -227,7 +228,8 @@ func SpecOf(l *tollgatev1.Limit) Spec {
 	} else if l.GetForever() {
 		s.Period = Forever
 	} else if l.GetOpen() {
-		s.Period, s.PerSubject = Open, true
+		s.Period, s.PerSubject, s.Cost = Open, true, int64(policy.HoldSeconds(l))
+		return s
 	}
 	if !l.GetCostFromCall() && l.GetMeter() == "" {
 		s.Cost = int64(l.GetCost())

@@ -115,7 +115,7 @@ func (tl timeline) noteBirth(t Time) (news bool) {
 }
 
 // A bucket's level depends on its terms for as long as it takes to fill. Beyond these bounds, a bank that has not
-// looked at a bucket since must count its refill only from the oldest step that is left.
+// looked at a bucket since must count its refill only from the oldest step that is left. Open calls likewise outlast the terms that gave them their holds.
 const (
 	longestMemory = 32 * 24 * time.Hour
 	maxOldSteps   = 16
@@ -133,7 +133,7 @@ func (b *Book) prune(tl timeline, k kind) timeline {
 	for tl[recent].unsealed != 0 {
 		recent--
 	}
-	if k.bucket {
+	if k.bucket || k.period == Open {
 		return tl[max(min(tl.at(b.forgotten().Add(-longestMemory)), recent), recent-maxOldSteps):]
 	}
 	open, kept := k.period.At(b.forgotten()), timeline{}
