@@ -299,6 +299,7 @@ func (b *bank) tick() (more bool) {
 	}
 	if b.beatAt == 0 || b.awake-b.beatAt >= heartbeat-heartbeat/10 {
 		b.beatAt = max(b.awake, 1)
+		b.isAlone = !slices.ContainsFunc(b.guests, func(g *guest) bool { return g.ID != b.self.ID && !g.Keeper && b.awake-g.heardAt < unseatAfter })
 		b.tendSeats()
 		b.tendStalls()
 		b.tendHolders()

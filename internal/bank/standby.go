@@ -36,6 +36,9 @@ const (
 	suspectLostAfter = 40 * time.Millisecond
 	// keeperYields is how much longer a keeper waits, if a gate can take over.
 	keeperYields = time.Second
+	// aloneStallsFor is how much longer it waits for a gate that is the region's last, unless their link breaks. That gate may have been
+	// given another's calls, and nobody else would gain by a takeover.
+	aloneStallsFor = 2500 * time.Millisecond
 	// abandonAfter is how long a region that is no longer dealt waits for an heir, before it begins a new line and forfeits the old one's units.
 	abandonAfter = 1500 * time.Millisecond
 	// fileComesWithin is added after a clean stop, since the node that has the bank's file may start later.
@@ -140,6 +143,9 @@ func (n *Node) suspects(now Instant) bool {
 		yields = keeperYields
 	}
 	heardAt := max(n.heardAt, min(n.toldAt, n.heardAt+dropTakes))
+	if n.self.Keeper && n.copy.isAlone && !n.post.Bank.Keeper {
+		heardAt += aloneStallsFor
+	}
 	return now.Awake-heardAt > suspectAfter+yields || n.lostAt != 0 && now.Awake-n.lostAt > suspectLostAfter+yields
 }
 

@@ -48,6 +48,7 @@ type vault struct {
 	blank      book.Time
 	crashes    []book.Time // the sellsUntil of every bank that has crashed, and the end of every permit that was lost, up to mostCrashes, in order
 	hasPermits bool        // gates may have paid for subjects unknown to the bank (allowances.go)
+	isAlone    bool        // the bank has lately heard from no gate or front but its own
 
 	// If the line follows another, nobody knows what subjects spent before countsFrom, when it was first dealt.
 	followsALine bool
@@ -352,7 +353,7 @@ func (v *vault) codeHead(c *coder) {
 	number(c, &v.blank)
 	number(c, &v.countsFrom)
 	number(c, &v.lostGateAt)
-	c.flags(&v.exact, &v.followsALine, &v.hasPermits)
+	c.flags(&v.exact, &v.followsALine, &v.hasPermits, &v.isAlone)
 	v.brought.code(c)
 	length(c, &v.crashes, mostCrashes)
 	for i := range v.crashes {

@@ -97,3 +97,24 @@ func TestAnHeirThatIsSlowToBeginIsNotDeposed(t *testing.T) {
 		t.Errorf("the post is %+v", post)
 	}
 }
+
+// The gate that is left has the calls of two. A keeper in its place would serve nobody else, and begin with 2 s of empty pools.
+func TestAKeeperWaitsLongerForABankThatServesOnlyItself(t *testing.T) {
+	for _, c := range []struct {
+		hasFront  bool
+		stall     time.Duration
+		isDeposed bool
+	}{{false, 1500 * time.Millisecond, false}, {false, 4 * time.Second, true}, {true, time.Second, true}} {
+		r := story([]int{2}, window(100, time.Second))
+		if r.otherGate(0).kill(true); c.hasFront {
+			r.world.start(0, front)
+		}
+		r.runFor(3 * time.Second)
+		tenure := r.log.post(0).Tenure
+		r.bankOf(0).pause(c.stall, true)
+		r.runFor(c.stall + time.Second)
+		if got := r.log.post(0).Tenure != tenure; got != c.isDeposed {
+			t.Errorf("%+v: the bank was deposed: %v", c, got)
+		}
+	}
+}
