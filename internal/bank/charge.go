@@ -73,6 +73,7 @@ type Item struct {
 	isSpent   bool // its subject has too little, for RefillIn
 	cell      *cell
 	lots      [2]*lot // those of a window that it is charged to; the second is nil except at an edge
+	gone      int64   // what the log takes to be spent or forfeited, once it is paid (reopening.go)
 	has       float64 // what the purse has for it
 	brought   float64 // what its hop has taken from the purse
 	mark      float64 // the cell's, after that

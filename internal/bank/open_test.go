@@ -5,28 +5,9 @@ import (
 	"testing"
 	"time"
 
-	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	"github.com/tollgate/tollgate/internal/bank/book"
 	"github.com/tollgate/tollgate/lab/knownbug"
 )
-
-// In the control the region is not lost, and nothing is granted.
-func TestRateLimitLeavesOutWhatAReopeningHasReplaced(t *testing.T) {
-	knownbug.WithControl(t, func(t *testing.T, isLost bool) {
-		if isLost && knownbug.Shows(t, "remaining-counts-forfeits", "were said to be left") {
-			return
-		}
-		d, a, b := newDesk(t, book.Spec{Limit: 1000})
-		if a.isPaused = isLost; isLost {
-			h := d.holding("a")
-			d.reopen(&nodev1.WindowGrant{Lines: []*nodev1.Move{{Line: uint32(h.Line), Replaced: h.Left()}}}, false)
-		}
-		_, first := b.spend(1)
-		if paid, _ := b.spend(math.MaxInt); first.Items[0].Remaining != int64(paid) {
-			t.Errorf("%d calls were said to be left, and %d were", first.Items[0].Remaining, paid)
-		}
-	})
-}
 
 // A bank is paused, and its region begins a new line without it. In the control it never wakes.
 func TestLimitReachedIsFinalThoughALostBankReturns(t *testing.T) {

@@ -130,7 +130,7 @@ func (d *desk) statement() book.Statement { return d.ledger.Book().Statement(1, 
 func (g *deskGate) call() *Charge {
 	d, s := g.desk, g.desk.statement()
 	done := false
-	ch := &Charge{Items: []Item{{Account: 1, Cost: 1, Limit: s.Limit, PerSubject: s.PerSubject, Subject: 7}}, Done: func() { done = true }}
+	ch := &Charge{Items: []Item{{Account: 1, Cost: 1, Limit: s.Limit - s.Net(), PerSubject: s.PerSubject, Subject: 7}}, Done: func() { done = true }}
 	if g.Charge(ch, d.now()); ch.Outcome == Hops {
 		for g.Hop([]*Charge{ch}, d.now()); !done; {
 			d.run(5 * time.Millisecond)

@@ -85,6 +85,7 @@ type aside struct {
 	dryUntil book.Time
 	dryCost  float64
 	advance  float64 // what the latest window opened with
+	gone     int64   // of a window that is raised: book.Gone, and what the gate has paid since
 	// So many calls have been refused since refusedFrom, which is within the last second.
 	refusedFrom book.Time
 	refusals    int
@@ -185,7 +186,7 @@ func (p *purse) finish(ch *Charge, t book.Time) {
 // look finds what the purse has for an item. It fails if the gate may not use that time.
 func (p *purse) look(item *Item, t book.Time) bool {
 	c := p.cells.find(item.Account)
-	item.cell, item.lots, item.has, item.Raise = nil, [2]*lot{}, 0, 0
+	item.cell, item.lots, item.has, item.Raise, item.gone = nil, [2]*lot{}, 0, 0, 0
 	last := t + p.tolerance
 	if c == nil || c.generation != p.generation || last >= c.until || last > p.horizon || c.bucket && t > p.leaseEnds {
 		if c == nil || !p.roll(c, last) {
@@ -240,6 +241,9 @@ func (p *purse) count(item *Item, t book.Time) {
 	if item.Hold == 0 {
 		item.lots[0].spent += float64(item.Cost)
 	}
+	if c.isRaised {
+		p.noteGone(item)
+	}
 	if item.lots[0] == &c.latest {
 		c.inLot = uint32(min(int64(c.inLot)+item.Cost, math.MaxUint32))
 	}
@@ -277,7 +281,7 @@ func (item *Item) describe(t book.Time) {
 	if item.Window, item.Period, item.RefillIn = (book.Window{Start: start, End: l.asOf}), 0, 0; t < start {
 		l, item.Window = &c.earlier, c.period.At(t)
 	}
-	item.Remaining = max(item.Limit+item.Raise-int64(l.spent), 0)
+	item.Remaining = max(item.Limit+item.Raise-max(int64(l.spent), item.gone), 0)
 }
 
 func (p *purse) isDry(item *Item, t book.Time) bool {
@@ -381,8 +385,9 @@ func (p *purse) review(id uint32, t book.Time) *cell {
 		}
 		w := a.Period.At(last)
 		c.until, c.frozen = min(r.Until, w.End), p.book.IsFrozen(id, w, last)
-		if c.isRaised = a.IsLong() && p.book.Raise(id, w) > 0; c.isRaised && p.book.Replaced(id, w, p.line) > 0 {
-			c.frozen = true // the line's units are owed to the log
+		if c.isRaised = a.IsLong() && p.book.Raise(id, w) > 0; c.isRaised {
+			c.frozen = c.frozen || p.book.Replaced(id, w, p.line) > 0 // the line's units are owed to the log
+			p.asides.at(id).gone = p.book.Gone(id, w)
 		}
 		if first := t - p.tolerance; first < w.Start && p.book.IsFrozen(id, a.Period.At(first), last) {
 			c.frozen, c.until = true, min(c.until, w.Start+2*p.tolerance)

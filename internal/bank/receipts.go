@@ -184,7 +184,7 @@ func (b *bank) awaitsConfirmations(p *payment, cost float64) bool {
 		return false
 	}
 	r, ok := b.book.RegimeAt(p.id, b.time)
-	left := float64(r.Limit+b.book.Raise(p.id, b.window(p.entry, pile))) - b.spent(p.entry, pile)
+	left := float64(r.Limit+b.book.UsableRaise(p.id, b.window(p.entry, pile))) - b.spent(p.entry, pile)
 	awaits := ok && left >= cost && left-pile.unconfirmed < cost
 	pile.isAwaited = pile.isAwaited || awaits
 	return awaits

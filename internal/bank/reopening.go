@@ -13,7 +13,18 @@ func (p *purse) raise(id uint32, c *cell, t book.Time) int64 {
 	if !c.isRaised {
 		return 0
 	}
-	return p.book.Raise(id, c.period.At(t))
+	return max(p.book.UsableRaise(id, c.period.At(t)), 0)
+}
+
+// noteGone is called as an item is paid. Its caller is told of no unit that the log takes to be forfeited.
+// That is only an operator's estimate, so it never makes a window count as spent.
+func (p *purse) noteGone(item *Item) {
+	if a := p.asides.at(item.Account); a.gone > 0 && item.lots[1] == nil && item.lots[0] == &item.cell.latest {
+		if item.Hold == 0 {
+			a.gone += item.Cost
+		}
+		item.gone = a.gone
+	}
 }
 
 // refuseUnopened ends a charge that has an item which the gate cannot open. After a restore that lasts until the region is dealt
@@ -42,7 +53,7 @@ func (p *purse) doubtSpending(id uint32, c *cell) {
 	}
 	if r, ok := p.book.RegimeAt(id, p.latest); ok {
 		w := c.period.At(c.latest.asOf - 1)
-		c.latest.spent = min(c.latest.spent, float64(max(r.Limit+p.book.Raise(id, w)-max(p.book.Reserve(id, w, p.latest), 0), 0)))
+		c.latest.spent = min(c.latest.spent, float64(max(r.Limit+p.book.UsableRaise(id, w)-max(p.book.Reserve(id, w, p.latest), 0), 0)))
 	}
 }
 
@@ -56,7 +67,7 @@ func (b *bank) goneEarlier(e entry, p *pile) float64 {
 		return float64(r.Limit)
 	}
 	r := b.book.Reopening(e.id, w)
-	return float64(r.Again + r.SpentEarlier + r.Withheld)
+	return float64(r.Again + r.SpentEarlier)
 }
 
 // isShut reports whether nobody knows what a window's subjects have spent.

@@ -639,6 +639,9 @@ func (t *teller) settle(item *Item, ch *Charge, r *receipt, answer receiptItem, 
 		if item.Hold == 0 {
 			named.spent += float64(item.Cost) // no receipt counts a sale before it is confirmed
 		}
+		if c.isRaised {
+			t.noteGone(item)
+		}
 	} else if c.bucket && t.review(item.Account, now) != nil {
 		l.credit(item.brought, c.tap.Room, c.taken-item.mark)
 	} else if !c.bucket && !answer.kept {

@@ -114,7 +114,7 @@ func (b *bank) spent(e entry, p *pile) float64 {
 	}
 	if r, ok := b.book.RegimeAt(e.id, b.time); ok && !e.Period.Fleeting() && r.Until == book.Never {
 		if left, ok := b.leftEverywhere(e, p, n); ok {
-			spent = max(spent, float64(r.Limit+b.book.Raise(e.id, b.window(e, p)))-left)
+			spent = max(spent, float64(r.Limit+b.book.UsableRaise(e.id, b.window(e, p)))-left)
 		}
 	}
 	return max(spent, logged)

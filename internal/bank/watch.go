@@ -128,7 +128,7 @@ func (b *bank) watchedReport(e entry, p *pile) *nodev1.Move {
 		b.touch(e) // or an heir would count on from the last sale
 	}
 	// After a crash the reports never add up to the limit, but the bank still finds out that nothing is left.
-	gone := int64(b.spent(e, p))
+	gone := int64(b.spent(e, p)) + b.book.Credits(e.id).Withheld
 	hasRunOut := gone-g.Beyond >= g.Full
 	// Half of an equal part, so that the lines mostly report together, and not one after another.
 	isDue := keptBack > 0 && keptBack*2*int64(len(b.book.Regions())) >= g.Shortfall()

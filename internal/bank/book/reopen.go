@@ -61,6 +61,11 @@ func (b *Book) Raise(id uint32, w Window) int64 {
 	return raise
 }
 
+// UsableRaise is Raise, less what a balance withholds. Nodes count spending against this, since withheld units may come back and spent ones never do.
+func (b *Book) UsableRaise(id uint32, w Window) int64 {
+	return b.Raise(id, w) - b.Credits(id).Withheld
+}
+
 // Replaced returns how much a line must deposit of a window, because an operator has granted as much in its place.
 func (b *Book) Replaced(id uint32, w Window, l Line) int64 { return b.moveOf(id, w, l).replaced }
 

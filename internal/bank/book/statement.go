@@ -86,6 +86,19 @@ func (b *Book) Statement(id uint32, w Window) Statement {
 	return s
 }
 
+// Gone estimates how much of a window is spent or forfeited, if an operator has granted units in place of any. Otherwise it is zero.
+func (b *Book) Gone(id uint32, w Window) int64 {
+	r := b.Reopening(id, w)
+	if b.Raise(id, w) == r.Net()+r.Forgiven {
+		return 0
+	}
+	gone := r.Again + r.Lost + r.SpentEarlier
+	for _, h := range b.Statement(id, w).Holdings {
+		gone += h.Spent + min(h.Replaced, h.Left())
+	}
+	return gone
+}
+
 // Reported returns what a line has last said of a window.
 func (b *Book) Reported(id uint32, w Window, l Line) Report { return b.moveOf(id, w, l).Report }
 
