@@ -73,6 +73,8 @@ Since edc2f407 a region tells what is gone only while none of its own part can c
 
 ## Open
 
+The seed and the shortened hold [have since been fixed](../decisions/last-bugs-of-banks.md#fixed).
+
 Seed 22240 of `lab/banksim` still fails. A balance that had been reopened after a restore said `limit_reached` while two other regions reported 6 of its units unspent, and one of them paid a call 75 ms later. It is not traced further, and nothing was overspent.
 
 Two gaps were read in the code, and not played:

@@ -91,5 +91,5 @@ A window that begins while every node is dead is still dealt to the dead lines. 
 
 ## Seeds that still fail
 
-Of seeds 20,000 to 22,999 at f9153164, three fail, and none overspends. We have not traced them. In 20250 a month with tickets strands 12 of 23 units while regions retire.
+Of seeds 20,000 to 22,999 at f9153164, three fail, and none overspends. [All were traced later](last-bugs-of-banks.md). In 20250 a month with tickets strands 12 of 23 units while regions retire.
 In 22183 a new subject cannot spend its whole bucket, and in 22240 a balance of credits pays a call 75 ms after `limit_reached`.

@@ -1,0 +1,29 @@
+# The last bugs of banks
+
+**Five bugs are fixed, each with a test that failed first. Six are left, for the reasons below.** All of it stands. Nothing here was timed, and only the chosen options were built.
+
+## Fixed
+
+| What a caller saw | Cause | Now | Rejected |
+|---|---|---|---|
+| After a restore and `limit reopen`, a balance said `limit_reached` with most of its units left. Seed 22240 showed it, and on real processes it was the ordinary case. | Withheld units counted as spent, and a gate never lowers that figure. | They are taken off the limit instead, by each node's own book. So `RateLimit-Policy` leaves them out too. | To lower the figure at the gate as the reopening arrives. A receipt from a bank whose feed is behind would raise it again, for good. |
+| Too many calls were open, if a hold had been shortened and the region then lost its bank and backups. | A new line refused calls only for the present hold. | An open limit's hold is one of its terms in the book, where other limits have their cost. A new line waits for every hold that the limit has had. | To wait an hour, the longest hold, at every such loss. |
+| After `limit reopen`, `RateLimit` counted forfeited units as left. | The limit rose, and nothing said what it rose for. | An allow shows no more than the log's reports leave, less what the gate has paid since. | To count those units as spent. A grant rests on an estimate, so that could bring `limit_reached` early. |
+| A month lost a retired region's share (seed 20250). | The line ended once the deal without it was due. A slow log's seal then put that deal off, and an account was born in between. | The line ends only once that deal is sealed. | |
+| When one of two gates failed, the keeper deposed the other, which was only overloaded. | A lone backup waited 0.4 s. | If the bank serves no other gate and no front, a keeper waits 2.9 s, unless their link breaks. | To wait longer always, which would delay every takeover that helps somebody. |
+
+The last is shown only by a stall in simulation. The run at 2M calls a second that found it has not been repeated, and we do not know how long that gate was silent.
+
+Seed 7104686 was the simulation's fault. Its operator ended a retirement before the log had saved its beginning, and so ended a line that had just begun, with gifts on their way. The command waits for each step, and the simulation now does too.
+Seeds 1764, 3290, 4275 and 5327 had stopped failing before these changes, so we could not trace them.
+
+## Left
+
+| Bug | Why |
+|---|---|
+| A subject's `limit_reached` is taken back if another of its calls gets 503. | The gate gives a hop up after 100 ms, and a refusal can wait for 40 ms. So a stalled gate would turn a subject's exact answer into `share_empty`. To keep the 503's unit instead would charge a call twice when its hop is sent again. |
+| `limit_reached` is taken back if a lost bank returns. | The other answers are to say `share_empty` for the rest of the month, or to throw the returned units away. Both cost the tenant more. |
+| A window that begins while every node is dead is dealt to the dead lines. | It needs [a new step in proofs](rows-and-seats.md#what-a-fault-forfeits). |
+| A retired region's shares of global subjects are lost. | They are dealt by formula and have no rows, so the region has nothing to deposit. |
+| Seed 22183: each subject loses its slack, though a region stopped cleanly. | The bank and its keeper stopped together. The bank left a file, but the keeper was still listed, and took over as after a crash. That is what saves the line if the gate has no disk. |
+| Seed 32695: a window of 9,138 loses one unit. | We take it for [a loan that crosses a window's start](rows-and-seats.md#wrong-answers-that-were-mended-with-these), since such loans were being made. It is not traced further. |
