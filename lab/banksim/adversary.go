@@ -411,7 +411,11 @@ func (h *history) restore() {
 		*p = h.backup.plans[i]
 	}
 	for i, a := range h.accounts {
-		if a.slot, a.deleted = h.backup.accounts[i].slot, h.backup.accounts[i].deleted; a.bucket {
+		a.slot, a.deleted = h.backup.accounts[i].slot, h.backup.accounts[i].deleted
+		if a.bucket && slices.ContainsFunc(a.steps, func(s step) bool { return s.burst > h.backup.accounts[i].latest().burst }) {
+			if h.trueClocks {
+				h.checkSubjectsSpans(a)
+			}
 			clear(a.subjects) // a new epoch does not remember a higher burst that they may have spent
 		}
 		if a.isBalance() {
