@@ -124,6 +124,27 @@ func (all editions) between(from, to int64) (limits []definition) {
 	return limits
 }
 
+// binding returns the terms of a count that may have bound it between two times. Putting it back is an edit of those that it last had,
+// so they are included if that was in the span.
+func (all editions) binding(c count, from, to int64) []definition {
+	isIt := func(t definition) bool { return t.count() == c }
+	terms := slices.DeleteFunc(all.between(from, to), func(t definition) bool { return !isIt(t) })
+	for i, e := range all {
+		if i == 0 || e.Sent > to || e.Got < from || slices.ContainsFunc(all[i-1].Limits, isIt) || !slices.ContainsFunc(e.Limits, isIt) {
+			continue
+		}
+		for _, earlier := range slices.Backward(all[:i]) {
+			if at := slices.IndexFunc(earlier.Limits, isIt); at >= 0 {
+				if last, now := earlier.Limits[at], e.Limits[slices.IndexFunc(e.Limits, isIt)]; last.Limit != now.Limit || last.Burst != now.Burst {
+					terms = append(terms, last)
+				}
+				break
+			}
+		}
+	}
+	return terms
+}
+
 // An entry is one call in one book.
 type entry struct {
 	*Event
@@ -294,8 +315,8 @@ func (c *checker) judgeAllows(b *book) {
 		if sets[i] = (set{start, e.terms.Limit, e.edition}); e.terms.Shadow {
 			continue
 		}
-		for _, t := range b.editions[:e.edition+1].between(max(e.Sent-loweringGrace, start-b.lead()), e.Got) {
-			if t.count() == b.count && !t.Shadow {
+		for _, t := range b.editions[:e.edition+1].binding(b.count, max(e.Sent-loweringGrace, start-b.lead()), e.Got) {
+			if !t.Shadow {
 				sets[i].bound = max(sets[i].bound, t.Limit)
 			}
 		}
@@ -390,7 +411,7 @@ func (b *book) excessFrom(first entry, byAnswer []entry) (excess int64, worst en
 			continue
 		}
 		burst, rate, span := e.terms.Burst, e.terms.Limit, e.Got-first.Sent+2*edge
-		had := b.termsBetween(first.Sent-loweringGrace, e.Got)
+		had := b.editions.binding(b.count, first.Sent-loweringGrace, e.Got)
 		for _, t := range had {
 			burst, rate = max(burst, t.Burst), max(rate, t.Limit)
 		}

@@ -221,7 +221,7 @@ func (c *checker) judgeQuota(b *book, reads []*Event) {
 			}
 		}
 		shadowed := false
-		for _, t := range b.termsBetween(read.Sent-loweringGrace, last.Got) {
+		for _, t := range b.editions.binding(b.count, read.Sent-loweringGrace, last.Got) {
 			highest, shadowed = max(highest, t.Limit), shadowed || t.Shadow
 		}
 		note := fmt.Sprint(read.Cost, " were shown as spent, and ", later, " more were allowed, of ", highest, b.story(entry{Event: last}), c.faultsNear(b.editions[0].Sent, last.Got))

@@ -103,6 +103,7 @@ func TestADoctoredHistoryFailsItsCheck(t *testing.T) {
 		{"B5 D15", []*Event{edit(1, 1, perKey), call(2, 1, "", 1), call(3, 1, "limit_reached", 1)}, allowIt},
 		{"B5 D15", []*Event{edit(1, 1, daily(9)), call(2, 1, "", 9), edit(3, 2, daily(1)), call(8, 2, "", 1)}, func(e *Event) { e.Sent++ }},
 		{"B5 D15", []*Event{edit(1, 1, daily(1)), call(2, 1, "", 1), edit(3, 2, shadow), call(3, 1, "share_empty", 1)}, allowIt},
+		{"B5 D15", []*Event{edit(1, 1, daily(9)), call(2, 1, "", 9), edit(3, 2), edit(20, 3, daily(1)), call(25, 3, "", 1)}, func(e *Event) { e.Sent++ }},
 		{"D81", []*Event{edit(1, 1, shadow), call(2, 1, "", 0), quota(3, 1), edit(3, 2, daily(2)), call(9, 2, "", 2), call(9, 2, "share_empty", 2)}, allowIt},
 		{"B5 D15", []*Event{edit(1, 1, shadow), edit(2, 2, daily(1)), call(3, 2, "", 1), call(3, 2, "share_empty", 1)}, allowIt},
 		{"D19 D83", []*Event{edit(1, 1, daily(2)), call(2, 1, "", 2), quota(3, 1), call(4, 1, "", 2), call(5, 1, "share_empty", 2)}, allowIt},
