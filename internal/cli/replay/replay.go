@@ -165,6 +165,9 @@ func (r *replayer) saveInParts(ctx context.Context, idPrefix string, changes []*
 		case err == nil:
 		case !isRefusalOfAChange(err):
 			return err
+		case len(part) == 1 && part[0].GetGrantUnits() != nil:
+			g := part[0].GetGrantUnits()
+			r.addGap("grant %q to %s/%s may have been spent, and would count again if it were sent again: put its tenant and its balance, and run this again (%v)", g.Id, g.Tenant, g.Limit, err)
 		case len(part) == 1:
 			r.lacksRevocations = r.lacksRevocations || part[0].GetRevokeKey() != nil || part[0].GetRevokeJwt() != nil
 			r.addGap("could not repeat %v: %v", part[0], err)

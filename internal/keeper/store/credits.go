@@ -81,6 +81,8 @@ func (t *txn) vetGrants(changes []*tollgatev1.Change, planned planEdit) (e grant
 			g.Cancelled = t.entry.Index
 		case g.Units != 0:
 			return e, refuse(Conflict, "changes[%d]: %s was of %d units, and not %d: choose a new id", i, thing, g.Units, units)
+		case t.head.ServesFrom == AwaitingReplay && !c.GetGrantUnits().Withheld:
+			return e, refuse(Precondition, "changes[%d]: the cluster was restored, and %s may have been made and spent since the backup: send it again after `tollgate replay`", i, thing)
 		case !hasBalance(ref):
 			return e, refuse(Invalid, "changes[%d]: tenant %q has no prepaid balance %q: check its name, or first put a limit with forever", i, ref.Tenant, ref.Limit)
 		default:
