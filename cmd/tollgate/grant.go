@@ -61,7 +61,9 @@ func (c *cli) changeGrant(cmd *cobra.Command, what string, change *tollgatev1.Ch
 	if err != nil {
 		return err
 	}
-	c.warnings = append(c.warnings, answer.Warnings...)
+	if c.warnings = append(c.warnings, answer.Warnings...); strings.Contains(strings.Join(answer.Warnings, ""), ", so nothing was added") {
+		what = "the grant " + c.id + " stays cancelled"
+	}
 	return c.printSaved(answer.Version, what, nil)
 }
 

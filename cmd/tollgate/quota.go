@@ -58,7 +58,7 @@ func printSubject(w *tollgatev1.QuotaWindow) {
 	if w.Open {
 		fmt.Printf("%s: %d calls open at once%s in each region\n", w.Name, w.Limit, pick(w.Per != "", ", per "+w.Per, ""))
 	} else {
-		fmt.Printf("%s: %d units every %d s%s, per %s %s\n", w.Name, w.Limit, w.WindowSeconds, pick(w.Burst > 0, fmt.Sprint(" with a burst of ", w.Burst), ""), w.Per,
+		fmt.Printf("%s: %d units every %s%s, per %s %s\n", w.Name, w.Limit, lengthOf(w), pick(w.Burst > 0, fmt.Sprint(" with a burst of ", w.Burst), ""), w.Per,
 			pick(isGlobal, "over all regions", "in each region"))
 	}
 	switch {
@@ -87,6 +87,11 @@ func printSubject(w *tollgatev1.QuotaWindow) {
 	}
 }
 
+func lengthOf(w *tollgatev1.QuotaWindow) string {
+	const longest = 7 * 24 * 60 * 60 // of the windows that are not about a month
+	return pick(w.WindowSeconds > longest, "month", fmt.Sprint(w.WindowSeconds, " s"))
+}
+
 func printWindow(w *tollgatev1.QuotaWindow) {
 	start := time.Unix(w.Start, 0).UTC()
 	if w.Balance != nil {
@@ -95,9 +100,7 @@ func printWindow(w *tollgatev1.QuotaWindow) {
 		fmt.Printf("%s: a bucket that holds %d of %d units, and gains %d every %d s\n", w.Name, w.InBucket, w.Burst, w.Limit, w.WindowSeconds)
 		fmt.Printf("%d spent in the second from %s\n", w.Spent, start.Format(time.RFC3339))
 	} else {
-		const day = 24 * 60 * 60 // only a month is longer
-		length := pick(w.WindowSeconds > day, "month", fmt.Sprint(w.WindowSeconds, " s"))
-		fmt.Printf("%s: %d units for the %s from %s\n", w.Name, w.Limit, length, start.Format(time.RFC3339))
+		fmt.Printf("%s: %d units for the %s from %s\n", w.Name, w.Limit, lengthOf(w), start.Format(time.RFC3339))
 		fmt.Printf("%d spent, %s%d forfeited\n", w.Spent, pick(len(w.Shares) > 0 || w.Reserve > 0, fmt.Sprintf("%d in the reserve, ", w.Reserve), ""), w.Forfeited)
 	}
 	if w.Home != "" {

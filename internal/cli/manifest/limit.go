@@ -37,8 +37,11 @@ type limit struct {
 
 	CostFromAnswer bool     `yaml:"cost_from_answer"`
 	FreeOn         []string `yaml:"free_on"`
-	Open           bool     `yaml:"open"` // the same as the window "open"
 	HoldSeconds    *uint32  `yaml:"hold_seconds"`
+
+	// These are the API's names for the windows "open" and "forever".
+	Open    bool `yaml:"open"`
+	Forever bool `yaml:"forever"`
 
 	Envoy *envoy `yaml:"envoy"`
 }
@@ -53,10 +56,8 @@ var ErrNoHold = errors.New("a hold lasts a second or more")
 func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limit, err error) {
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		l := byName[name]
-		if l.Open && l.Window != "" && l.Window != open {
-			return nil, fmt.Errorf("limit %s: open takes the place of a window, so leave that out", name)
-		} else if l.Open {
-			l.Window = open
+		if err := cmp.Or(l.nameWindow(open, l.Open), l.nameWindow(forever, l.Forever)); err != nil {
+			return nil, fmt.Errorf("limit %s: %w", name, err)
 		}
 		if l.Limit == nil && l.Window == forever {
 			l.Limit = new(uint64)
@@ -84,6 +85,16 @@ func limitsOf(tenant string, byName map[string]limit) (limits []*tollgatev1.Limi
 		limits = append(limits, limit)
 	}
 	return limits, nil
+}
+
+// nameWindow gives a limit the window that a field of the same name stands for, if that field is set.
+func (l *limit) nameWindow(window string, isSet bool) error {
+	if isSet && cmp.Or(l.Window, window) != window {
+		return fmt.Errorf("%s takes the place of a window, so leave that out", window)
+	} else if isSet {
+		l.Window = window
+	}
+	return nil
 }
 
 // SetRate sets a limit's units and window from text such as 600/1m, 100/1d, 5000/month, 0/forever or 20/open.

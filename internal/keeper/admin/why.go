@@ -276,14 +276,17 @@ func (q *inquiry) explainLimits() {
 			q.Summary = fmt.Sprintf("This caller of tenant %q had spent this region's share of %s. Other regions may still have had some, "+
 				"unless a fault had taken it: `tollgate quota %s --subject` shows where its units are now.", q.tenant, which, q.tenant)
 		} else if q.id.Reason == batch.ShareEmpty {
-			q.Summary = fmt.Sprintf("Nobody knew what this caller of tenant %q had left of %s. A gate's crash or a restore had lost the counts, "+
-				"or the limit had just been enforced and a gate still owed it some, or else it had no memory for another subject.", q.tenant, which)
+			q.Summary = fmt.Sprintf("Nobody knew what this caller of tenant %q had left of %s. The loss of the region's bank or a restore had lost the counts, "+
+				"or else the bank had no memory for another subject.", q.tenant, which)
 		}
 	}
 	if q.id.Reason == batch.TooManyOpen {
 		q.Summary = fmt.Sprintf("Tenant %q had too many calls open in this region, by %s. `tollgate quota %s` shows how many are open now.", q.tenant, which, q.tenant)
 	} else if q.id.Reason == batch.ShareEmpty && slices.ContainsFunc(q.Limits, func(l *v1.RefusingLimit) bool { return policy.Settles(l.Limit) }) {
 		q.Summary += " Or else calls that had yet to be settled were holding the units."
+	}
+	if len(q.Limits) > 1 && q.id.Reason != batch.ShareEmpty { // the id names every limit that refused, and only the gravest reason
+		q.Summary += " That holds for one of these limits at least. Any other may only have run out in this region."
 	}
 	for _, l := range q.Limits {
 		q.Summary += describeCounting(l.Limit)

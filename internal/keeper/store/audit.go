@@ -179,6 +179,9 @@ func summarize(changes []*tollgatev1.Change) string {
 	var parts []string
 	for i, n := range counts {
 		verb, noun, _ := strings.Cut(string(kinds.Fields().Get(i).Name()), "_")
+		if verb == "grant" { // n counts the grants, and not their units
+			verb, noun = "make", "grant"
+		}
 		if n > 1 {
 			noun += "s"
 		}

@@ -16,7 +16,7 @@ function story({ decision, status, reason, version, time, gate, summary, key, ru
     h("p", summary),
     h("p.hint", when(time), gate && ` at ${gate}`, key && ` · key ${key.name ? `${key.name}, id ` : ""}${key.id}`, key?.tenant && [" of ", tenantLink(key.tenant)]),
     rule && ruleText(rule),
-    limits.map(({ limit, plan }) => h("p", h("strong", limit.name), ": ", terms(limit), plan && `, from the plan ${plan}`)),
+    limits.map(({ limit, plan, ofParent }) => h("p", h("strong", ofParent && "parent:", limit.name), ": ", terms(limit), plan && `, from the plan ${plan}`)),
     causes && [h("strong", "Because"), h("ul", causes.map(change))],
     since && [h("strong", "Since then"), h("ul", since.map(change))],
   ];
