@@ -143,17 +143,17 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 	return edited
 }
 
-// witnesses are the seeds, and the stories of rules that those seldom reach.
-const witnesses = "TestSeeds$|TestAnExcess|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
+// stories are the witnesses of rules that the seeds seldom reach.
+const stories = "TestAnExcess|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
 
-// playWith builds the tests from edited source, and returns a function that plays some seeds and returns what that printed.
-func playWith(t *testing.T, edited *overlay.Overlay) func(from, seeds int) []byte {
+// playWith builds the tests from edited source, and returns a function that runs some of them and returns what that printed.
+func playWith(t *testing.T, edited *overlay.Overlay) func(tests string, from, seeds int) []byte {
 	binary := filepath.Join(t.TempDir(), "banksim.test")
 	if out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binary, "-overlay", edited.Path(), "-vet=off").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	return func(from, seeds int) []byte {
-		out, _ := exec.CommandContext(t.Context(), binary, "-test.run="+witnesses, "-test.timeout=5m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
+	return func(tests string, from, seeds int) []byte {
+		out, _ := exec.CommandContext(t.Context(), binary, "-test.run="+tests, "-test.timeout=30m", fmt.Sprint("-from=", from), fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 		return out
 	}
 }
@@ -164,11 +164,12 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 	}
 	for _, rule := range rules {
 		t.Run(rule.name, func(t *testing.T) {
+			t.Parallel()
 			edited := plant(t, rule.patches)
-			const step, most = 96, 2000
+			const step, most = 16, 2000
 			playEdited, failure := playWith(t, edited), regexp.MustCompile(`(?:seed (\d+) .*\)|_test.go:\d+): (`+rule.failure+`).*`)
-			for from := 1; from < most; from += step {
-				failures := slices.DeleteFunc(failure.FindAllSubmatch(playEdited(from, step), -1), func(found [][]byte) bool {
+			for from, tests := 1, "TestSeeds$|"+stories; from < most; from, tests = from+step, "TestSeeds$" {
+				failures := slices.DeleteFunc(failure.FindAllSubmatch(playEdited(tests, from, step), -1), func(found [][]byte) bool {
 					seed, err := strconv.ParseUint(string(found[1]), 10, 64)
 					return err == nil && len(play(seed, nil).failures) > 0 // with the rule too
 				})
@@ -205,7 +206,7 @@ func TestTuningCannotBreakTheBound(t *testing.T) {
 	if !*takeOut {
 		t.Skip("needs -rules")
 	}
-	out := playWith(t, plant(t, madTuning))(1, 1000)
+	out := playWith(t, plant(t, madTuning))("TestSeeds$|"+stories, 1, 1000)
 	if failure := regexp.MustCompile(`.*(overspent|panic|endless|reached early).*`).Find(out); failure != nil {
 		t.Errorf("%s", failure)
 	}
