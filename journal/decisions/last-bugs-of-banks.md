@@ -1,6 +1,6 @@
 # The last bugs of banks
 
-**Five bugs are fixed, each with a test that failed first. Six are left, for the reasons below.** All of it stands. Nothing here was timed, and only the chosen options were built.
+**Five bugs are fixed, each with a test that failed first. Seven are left, for the reasons below.** All of it stands. Nothing here was timed, and only the chosen options were built.
 
 ## Fixed
 
@@ -27,3 +27,18 @@ Seeds 1764, 3290, 4275 and 5327 had stopped failing before these changes, so we 
 | A retired region's shares of global subjects are lost. | They are dealt by formula and have no rows, so the region has nothing to deposit. |
 | Seed 22183: each subject loses its slack, though a region stopped cleanly. | The bank and its keeper stopped together. The bank left a file, but the keeper was still listed, and took over as after a crash. That is what saves the line if the gate has no disk. |
 | Seed 32695: a window of 9,138 loses one unit. | We take it for [a loan that crosses a window's start](rows-and-seats.md#wrong-answers-that-were-mended-with-these), since such loans were being made. It is not traced further. |
+
+## Units that stalls lose
+
+On starved cores a daily limit [lost 6 of 100 units](../measurements/faults-with-banks.md#what-a-tenant-can-still-spend) with no fault. Stalls alone repeat that in simulation.
+Three regions of two gates had 80 calls of such a limit in about 10 s, and before every other call a random node was paused. Each row is 100 seeds.
+
+| The longest pause | Seeds that lost units | The most that one lost |
+|---|---|---|
+| 150 ms | 0 | |
+| 350 ms | 0 | |
+| 700 ms | 30 | 10 |
+| 2.5 s | 37 | 21 |
+
+So losses begin where takeovers do, at 400 ms. We infer that they are the top-ups, refunds and receipts that are on their way as a tenure ends, since those pass exactly once only within one. We did not follow each unit.
+To mend it, backups would need every top-up and each gate's last refund. That adds to every flush, and a mistake there would make units, so we did not build it.
