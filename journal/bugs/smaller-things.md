@@ -39,3 +39,26 @@ These are open, and the page of the manual that each concerns says so.
 | Turning on autoscaling through `helm template` [leaves one gate](chart-dropped-values.md). | Have the tool leave `replicas` alone. |
 | Middlewares of 0.1.0 [send a bad credential as none](cl11-old-clients-and-anonymity.md). | Upgrade them before you make a tenant anonymous. |
 | The gate's proxy gives [400 to a caller's `Tollgate-Cost`](ev2-facts-dropped-in-silence.md), on a limit with `costFromCall`. | Use a proxy that drops the header. |
+| A rule [sees the balancer's private address](ev16c-balancer-makes-callers-private.md), if the proxy was not told of that balancer. | [Tell it](../../docs/proxies.md#what-a-client-cannot-do), or set `trusted_proxies`. |
+| An API that takes an unread body for the next call [can run that undecided](px14-anothers-answer.md), or have a long answer cut short. | Have it [read each body](../../docs/proxies.md#calls-that-stay-open), or close after it. |
+| A tenant's token [gets round a rule on one key](tenant-gets-round-a-keys-rule.md) by making another, and [can spoil another's new key](k14-claimed-id.md) if it learns the id. | Write such rules for the whole tenant, and [use `--prove-keys`](../../docs/api.md#what-a-tenants-token-cannot-undo). |
+| A withdrawn signing key [stays trusted for a day](last-key-cannot-be-withdrawn.md) if no keeper reaches its provider. | [Put the issuer with `--jwks`](../../docs/callers.md#following-a-providers-keys). |
+| A subject's revocation misses tokens, or refuses later ones, if [the provider's clock is wrong](ev11-revocation-trusts-iat.md). | [Revoke again](../../docs/callers.md#revoking), or by `jti`. |
+| A [frozen virtual machine](frozen-machine.md) allows a revoked key for 2 s after it wakes. | [Stop a gate](../../docs/guarantees.md#3-revoked) before you suspend its machine. |
+| Browsers and `curl` [trust a keeper's revoked certificate](k9-stolen-gate-key.md). | [Replace the authority](../../docs/runbook.md#a-stolen-node-key). |
+| If most keepers' disks are rolled back, [units can be spent again](g1-lost-past.md), and changes be lost unnoticed. | [Empty such a disk](../../docs/runbook.md#a-lost-disk), and repeat recent revocations. |
+| If the log's time ran into a future window, a restore [lets that be spent twice](future-windows.md). | [Put the time back](../../docs/runbook.md#log-time-is-ahead) instead, if you can. |
+| If most keepers' [clocks are wrong together](clocks-wrong-together.md), sessions and usage are deleted early. | [Use independent time servers](../../docs/runbook.md#a-wrong-clock). |
+| If every keeper starts empty, a restarted gate with no `data` folder [follows the empty policy](le6-gates-follow-an-empty-cluster.md). | [Restore first](../../docs/runbook.md#a-lost-disk), and give gates a folder. |
+| A client that changes gates [can see a policy 2 s older](p2-roaming-client.md). | [Send `Tollgate-Min-Version`](../../docs/guarantees.md#2-forward), as our clients do. |
+| A gate's crash [takes its last calls from the bill](bill-is-silent-about-a-crash.md), as does [a stop with no keeper and no folder](diskless-stop.md). A call that is retried at another gate [is billed twice](retried-call-counts-twice.md). | [Stop gates cleanly](../../docs/usage.md#what-is-promised), and give them a folder. |
+| An import [makes a key of a stray line](import-guessable-keys.md) that looks random. | [Check the file](../../docs/cli.md#importing-keys), and the count. |
+| A stolen admin token [can push its own records](thief-trims-its-own-trail.md) out of the audit trail. | [Export the trail](../../docs/api.md#the-audit-trail) often. |
+| `limit_reached` [is taken back](../audits/judges-with-banks.md) if a bank that was given up for lost returns with its units. | [Retry](../../docs/limits.md#answers) once a region is back. |
+| If every gate stops at once, learnt homes are forgotten, and the next burst gets a fifth. | Restart gates in turn, or [declare the home](../../docs/limits.md#declare-a-home). |
+| Limits by the second whose calls keep changing region [pass up to 6 points fewer](../../lab/banksim/steady_test.go) than they should. A burst of a whole limit can lose some calls even with a wait or a retry, and a slow bucket that every region calls keeps a fraction of a call in each. | [Use larger limits](../../docs/limits.md#what-steady-traffic-gets), and have clients retry. |
+| Limits give 503 once most keepers' disks have hung for 30 s, and [for 30 s after most lose power](w16-wait-after-a-boot.md). | [Stop keepers cleanly](../../docs/guarantees.md#what-a-fault-costs). |
+| A flood of [many credentials](flood-of-many-credentials.md), or of [forged JWTs](forged-tokens-crowd-out-new-ones.md), gets other tenants 503. | [Stop floods upstream](../../docs/threats.md#what-a-flood-can-still-do). |
+| A retired region's shares of global subjects are lost until their windows end. | [Retire it late in the month](../../docs/runbook.md#retiring-a-region). |
+| After two restores with wrong clocks, [clients get `version_ahead`](r8-two-restores.md). | [Use `restore --above`](../../docs/runbook.md#restoring-a-backup). |
+| [Idle WebSockets cost CPU](tq6-idle-sockets-slow-express.md) behind a middleware. | [Allow for it](../../docs/checks.md#open-calls-behind-a-middleware). |

@@ -10,6 +10,11 @@ With holders and brokers, only the thief's own region could overspend a window o
 **What bounds it.** A bank takes no gift or draw that would bring all that it has had of a window above the limit (`internal/bank/ceiling.go`).
 Before that, an honest region paid for 8,944 calls of a month of 2,000 on forged gifts, and 6,081 on forged deposits. It now pays for 2,000.
 
+**What it does not bound.** This was read in the code, and not played.
+
+- A balance's ceiling is all that it has ever been granted, so each other region can pay that much over the balance's life. `limit reopen --from-zero` leaves a balance alone, so only a new grant repairs one that a thief has reported as spent.
+- A global subject has no such ceiling. A gift fills its stake up to the whole limit (`takeStakeGift`), and the next gift fills it again. A gift also opens a row whatever `subject_memory_mib` says, so that an honest one is never lost. A thief can thus fill the memory of every region's bank, if any limit is global.
+
 | Fix | Why it was not built |
 |---|---|
 | Move the units of long windows only through the log, and bound a deposit by what the line was dealt and has drawn. | It would work. But a small month's units would then take two commits to follow its calls, where a gift takes one round trip. |

@@ -18,7 +18,7 @@ and updates that go one pod at a time.
 **The schemas accept unknown fields,** so a misspelt `readinessProbe` would pass. `tools/kubernetes/validate.js` puts nonsense in each field in turn, and
 wants the schema to object. The test misspells one on purpose, to show that the check can fail.
 
-**What stays untested** is in [the docs](../../docs/kubernetes.md#what-was-tested).
+**What stays untested** is in [the docs](../../docs/kubernetes.md).
 
 ## The chart's choices, and its tests
 
