@@ -287,8 +287,8 @@ func (b *bank) view(e entry, v *tuning.View) bool {
 	*v = tuning.View{
 		Now: b.time, Bucket: e.Bucket, Fleeting: e.Period.Fleeting(), Cost: float64(max(d.Cost, 1)),
 		Whole: d.Whole, Base: d.bases[b.region], Held: d.held, Pool: p.left, Seats: seats,
-		IsStrained: b.isStrained(),
-		Float:      e.float.at(from, e.Account, &d.Regime, d.bases[b.region]), Usual: usualFloat(e.Account, &d.Regime, d.held),
+		IsStrained: b.isStrained(), Region: b.region,
+		Float: e.float.at(from, e.Account, &d.Regime, d.bases[b.region]), Usual: usualFloat(e.Account, &d.Regime, d.held),
 	}
 	if home, ok := d.Home(); ok && d.Deal.Lines[home] != 0 {
 		v.HasHome, v.IsHome = true, home == b.region

@@ -1,6 +1,9 @@
 package tuning
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/tollgate/tollgate/internal/bank/book"
 )
 
@@ -167,7 +170,10 @@ func (d *Demand) Give(v *View, from int, a *Ask) (o Offer) {
 	}
 	d.defend(v, &own, a, &o)
 	if d.yield(v, &own, a, &o); v.Bucket {
+		o.Room = d.giveWay(v, from, &own, a, o.Room)
 		o.Units = o.Room
+	} else {
+		o.Units = d.giveWay(v, from, &own, a, o.Units)
 	}
 	o.Again = o.Again || o.Units > 0 && (v.Reserve > 0 || d.isSlow(v)) // to draw as much, or to ask for what others can spare
 	if v.Held.Flow > 0 {
@@ -178,6 +184,19 @@ func (d *Demand) Give(v *View, from int, a *Ask) (o Offer) {
 	}
 	o.Float = v.worthFloating(o.Float)
 	return o
+}
+
+// giveWay corrects an offer of units, if this region is gathering them for a dear call and the asker is refusing calls too.
+// A bargain would leave both with a part of a call for ever. So the one that lacks less goes first, or else the earlier region.
+func (d *Demand) giveWay(v *View, from int, own, a *Ask, units float64) float64 {
+	cost, lacks := float64(d.dearest), a.Cost-a.Units.Has
+	switch {
+	case cost <= v.Cost || v.Now-d.refusedAt > refusedMemory:
+		return units
+	case a.Cost > 0 && cmp.Or(cmp.Compare(math.Round(lacks), math.Round(cost-own.Units.Has)), from-v.Region) < 0:
+		return max(units, min(math.Ceil(lacks), own.Units.Has))
+	}
+	return min(units, max(own.Units.Has-cost, 0))
 }
 
 // givers returns how many regions like this one would have all of something that the asker lacks.

@@ -40,6 +40,7 @@ type View struct {
 	HasHome, IsHome  bool // a declared one
 	IsStrained       bool // the bank has just had more work than time
 	Seats, Regions   int
+	Region           int // the index of its own
 
 	// A window's Flow is in units of a whole window, and a bucket's in units a millisecond.
 	Whole, Base, Held book.Share
