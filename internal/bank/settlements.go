@@ -17,21 +17,38 @@ type settlements struct {
 	subjectKeys []subjectKey
 	entries     []entry // of the holds of one settlement
 
-	settled          []uint32 // the accounts that the settlements being read have touched
-	adjusted         []uint32 // since the last flush (adjustments.go)
-	crowd, lastCrowd int      // settlements since the last flush, and in that one
-	subjectHolds     []subjectHolds
-	collecting       // tabs.go
+	settled      []uint32 // the accounts that the settlements being read have touched
+	adjusted     []uint32 // since the last flush (adjustments.go)
+	crowd        crowd
+	subjectHolds []subjectHolds
+	collecting   // tabs.go
 }
 
-const (
-	crowded    = 32
-	crowdWaits = 5 * time.Millisecond
-)
+// A crowd spares flushes, each of which wakes three processes: while settlements come in numbers, they wait crowdWaits for others.
+// But if none follows in that time, their callers are waiting for these answers, as a pool of connections does.
+// Only the beat ends such a wait, so the next is put off, and for longer each time that it goes the same way.
+type crowd struct {
+	size, lastSize  int // since the last flush, and in that one
+	grewAt          time.Duration
+	resumes, putOff time.Duration
+}
+
+const crowded, crowdWaits, leastPutOff, mostPutOff = 8, 5 * time.Millisecond, 250 * time.Millisecond, 30 * time.Second
+
+func (c *crowd) flushed(awake time.Duration) {
+	if c.size > 0 && awake-c.grewAt >= crowdWaits && awake >= c.resumes {
+		if awake-c.resumes > leastPutOff {
+			c.putOff = 0
+		}
+		c.putOff = min(max(4*c.putOff, leastPutOff), mostPutOff)
+		c.resumes = awake + c.putOff
+	}
+	c.size, c.lastSize = 0, c.size
+}
 
 // flushTickets comes before the rows of a flush.
 func (b *bank) flushTickets(m *draft) {
-	b.crowd, b.lastCrowd = 0, b.crowd
+	b.crowd.flushed(b.awake)
 	b.flushAdjustments(m)
 	b.stubs.flush(m)
 	b.openCalls.flush(m)
@@ -49,7 +66,7 @@ func (b *bank) takeSettling(g *guest, c *coder) {
 	}
 	var outcomes Outcomes
 	now := max(b.time, min(head.at, b.time+TicketLasts))
-	b.crowd += len(all)
+	b.crowd.size, b.crowd.grewAt = b.crowd.size+len(all), b.awake
 	for i := range all {
 		switch s, bit := &all[i], uint64(1)<<i; {
 		case s.Epoch != uint32(b.book.Epoch()) || s.Line < b.line:
@@ -71,8 +88,7 @@ func (b *bank) takeSettling(g *guest, c *coder) {
 	b.tellSettled(g)
 	number(g.later.add(settledKind), &head.serial)
 	outcomes.code(&g.later.coder)
-	// A flush wakes three processes. While settlements come in crowds, a later one or the beat will soon bring another.
-	b.isHurried = b.isHurried || b.lastCrowd < crowded || b.awake-b.flushedAt >= crowdWaits
+	b.isHurried = b.isHurried || b.crowd.lastSize < crowded || b.awake < b.crowd.resumes || b.awake-b.flushedAt >= crowdWaits
 }
 
 // readSettlements starts to fetch what they will touch. The result is good until it is next called.

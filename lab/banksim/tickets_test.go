@@ -8,6 +8,7 @@ import (
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/book"
+	"github.com/tollgate/tollgate/internal/bank/tuning"
 )
 
 // hold has a gate decide a call of account 1 that is held for a minute. It tries again for a second if it is told that more may come.
@@ -95,6 +96,30 @@ func TestALimitIsReachedOnlyOnceItsHoldsHaveEnded(t *testing.T) {
 		if got := r.hold(p, item).Outcome; got != bank.Reached {
 			t.Errorf("%+v: after a late refund, a call got the outcome %d", spec, got)
 		}
+	}
+}
+
+func TestCallersThatWaitForTheirSettlementsSeldomWaitForTheBeat(t *testing.T) {
+	const callers, rounds = 64, 1000
+	r := storyOf([]int{2}, settlingSpecs[0])
+	p := r.otherGate(0)
+	c, slow := r.hold(p, bank.Item{Cost: 1, Limit: 100}), 0
+	c.Holds[0].Cost = 1
+	for round := range rounds {
+		began, done := r.now, false
+		s := &bank.Settling{Late: func() {}, Answered: func() { done = true }}
+		for i := range callers {
+			s.Add(&bank.Settlement{ID: bank.TicketID{Serial: uint32(round*callers + i)}, Payee: c.Payee, At: c.At, Holds: c.Holds})
+		}
+		for p.do(func() { p.node.Settle(s, p.instant()) }); !done; {
+			r.runFor(100 * time.Microsecond)
+		}
+		if r.now-began > tuning.Beat/2 {
+			slow++
+		}
+	}
+	if slow > rounds/100 {
+		t.Errorf("%d of %d rounds took over half a beat", slow, rounds)
 	}
 }
 
