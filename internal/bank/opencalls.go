@@ -174,11 +174,11 @@ func (b *bank) pricePlace(h *hop, item *hopItem, a *book.Account) (p placing, ok
 	return p, true
 }
 
-// mayHaveEarlierCalls reports whether a call from before the line began may still be open, by any hold that the limit has had.
+// mayHaveEarlierCalls reports whether a call from before the line began may still be open, by any hold that the book remembers.
 func (b *bank) mayHaveEarlierCalls(item *hopItem, a *book.Account) bool {
 	for t := max(b.time-1000*policy.MaxHoldSeconds, a.Born); t < b.countsFrom; {
 		r, ok := b.book.RegimeAt(item.account, t)
-		if !ok || r.Since > t || b.time <= holdEnds(min(r.Until, b.countsFrom), uint16(r.Cost)) {
+		if !ok || b.time <= holdEnds(min(r.Until, b.countsFrom), uint16(r.Cost)) {
 			return true
 		}
 		t = r.Until
