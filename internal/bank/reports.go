@@ -82,7 +82,7 @@ func (b *bank) report(e entry, p *pile) *nodev1.Move {
 	if !ok {
 		return nil
 	}
-	m := &nodev1.Move{Account: e.id, Created: e.Created, WindowEnd: int64(p.asOf), Line: uint32(b.line), Spent: int64(b.final(e, p, p.used)), Traded: new(b.traded(p, &r))}
+	m := &nodev1.Move{Account: e.id, Created: e.Created, WindowEnd: int64(p.asOf), Line: uint32(b.line), Spent: int64(b.final(e, p, p.used-p.unconfirmed)), Traded: new(b.traded(p, &r))}
 	if p.gates == holdNone {
 		m.Lost = p.sold()
 	}

@@ -164,7 +164,9 @@ func (b *bank) fill(e entry, t book.Time) bool {
 			pool, _ = b.leastPool(e, t, pool, d.held)
 		}
 		if e.Period.Fleeting() && t < e.blank && e.Born <= e.blank {
-			pool.Flow, pool.until = 0, min(pool.until, e.blank)
+			if pool.Flow, pool.until = 0, min(pool.until, e.blank); t == r.Since || r.HasRivals() {
+				pool.most = 0 // an earlier bank may still have a pool, and the new terms may have room for only one
+			}
 		}
 		return pool.allowFor(b.tolerance, &r)
 	})

@@ -55,4 +55,5 @@ func (b *bank) emptyBucket(e entry) {
 	} else {
 		*l = level{asOf: max(l.asOf, at)}
 	}
+	e.spilt.units = 0 // they may have been sold too
 }

@@ -106,7 +106,7 @@ Each page opens with its decision and whether that still stands.
 | [allowances](allowances.md) | How the gates of a busy region pay for subjects with no hop |
 | [global-subjects](global-subjects.md) | A subject's limit over all regions: shares by formula, which follow its calls |
 | [rows-and-seats](rows-and-seats.md) | What an idle tenant costs, how gates join and stop, and what an heir keeps of a small bucket |
-| [last-bugs-of-banks](last-bugs-of-banks.md) | Withheld credits, shortened holds, a lone bank that stalls, and why seven bugs are left |
+| [last-bugs-of-banks](last-bugs-of-banks.md) | Withheld credits, shortened holds, a lone bank that stalls, and why some bugs are left |
 | [bank-simulation](bank-simulation.md) | The adversary that plays the real banks, and the bugs that it found |
 | [bank-tuning](bank-tuning.md) | Regions trade by what a unit is worth, and how near 99.99% any escrow can come |
 | [banks-under-load](banks-under-load.md) | Why banks collapsed at the full rate, and what each remedy gained |

@@ -36,8 +36,11 @@ func TestSeeds(t *testing.T) {
 // A seed plays differently once the banks change, and may then no longer reach its bug.
 func TestSeedsThatFailed(t *testing.T) {
 	for seed, bug := range map[uint64]string{
-		40566: "a bucket's units were on their way while its burst was lowered and raised again",
-		41239: "a bank paid for a hop that was dated past its horizon",
+		40566:  "a bucket's units were on their way while its burst was lowered and raised again",
+		41239:  "a bank paid for a hop that was dated past its horizon",
+		102249: "a bucket was lowered while a deposed bank and its heir both had pools",
+		102889: "a balance's report counted a sale that was then undone",
+		106280: "an heir's pool spilt units that the last bank had sold",
 	} {
 		if h := play(seed, nil); len(h.failures) > 0 {
 			t.Errorf("seed %d, in which %s: %s", seed, bug, h.failures[0])
