@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/policy"
@@ -145,8 +146,8 @@ func TestACallThatGets503AtAFrontSpendsNothing(t *testing.T) {
 	})
 }
 
-// turn returns what has a gate answer so many calls together, as a listener would.
-func (b bench) turn(calls int, want policy.Reason) func() {
+// turn returns what has a gate answer so many calls together, as a listener would. Some things may happen before it reads their receipts.
+func (b bench) turn(calls int, want policy.Reason, meanwhile ...func()) func() {
 	var all []*Check
 	for range calls {
 		all = append(all, &Check{Call: *callWith(0, 0)})
@@ -166,6 +167,9 @@ func (b bench) turn(calls int, want policy.Reason) func() {
 		}
 		b.Borrow(&needs, then)
 		<-answered
+		for _, f := range meanwhile {
+			f()
+		}
 		for _, c := range all {
 			if !c.Done && !b.Resume(&c.Call, &c.Answer) || c.Answer.Reason != want {
 				b.Fatalf("got %q", c.Answer.Reason)
@@ -182,9 +186,16 @@ func TestATurnsHopsShareAMessageAndAllocateNothingEach(t *testing.T) {
 			r.Errorf("a turn sent %v messages", sent)
 		}
 		// The network in memory allocates for each message, and with the race detector a pool drops things now and then.
-		allocations := func(calls int) float64 { return testing.AllocsPerRun(100, r.front.turn(calls, policy.Allowed)) }
+		allocations := func(calls int, meanwhile ...func()) float64 {
+			return testing.AllocsPerRun(100, r.front.turn(calls, policy.Allowed, meanwhile...))
+		}
 		if one, many := allocations(1), allocations(MaxBatch); many > one+MaxBatch/4 {
 			r.Errorf("%d calls make %v allocations, and one makes %v", MaxBatch, many, one)
+		}
+		// Under load most hops outlast a version.
+		newVersion := func() { r.apply(new(nodev1.Update), func() {}) }
+		if one, many := allocations(1, newVersion), allocations(MaxBatch, newVersion); many > one+MaxBatch {
+			r.Errorf("across a version, %d calls make %v allocations, and one makes %v", MaxBatch, many, one)
 		}
 	}, perMinute(1e9))
 }

@@ -52,6 +52,28 @@ func withLimits(t testing.TB, fromPlan bool, limits ...*tollgatev1.Limit) *Polic
 	return p
 }
 
+func TestAPolicyKnowsSinceWhenItsLimitsAreTheSame(t *testing.T) {
+	limit := &tollgatev1.Limit{Tenant: "acme", Name: "api", Limit: 5, WindowSeconds: 1}
+	for name, c := range map[string]struct {
+		update *nodev1.Update
+		same   bool
+	}{
+		"a key":             {&nodev1.Update{Keys: keys(1, "c")}, true},
+		"a rule":            {&nodev1.Update{Changes: changes{putRule("acme", "r", "forbid (principal, action, resource);")}}, true},
+		"a limit":           {&nodev1.Update{Changes: changes{putLimit(limit)}}, false},
+		"a tenant":          {&nodev1.Update{Changes: changes{putTenant(&tollgatev1.Tenant{Id: "acme"})}}, false},
+		"a plan's limit":    {&nodev1.Update{Slots: []*nodev1.Slot{{Number: 1, Limit: limit}}}, false},
+		"a plan's accounts": {&nodev1.Update{PlanAccounts: []*nodev1.PlanAccounts{{Tenant: "acme"}}}, false},
+	} {
+		p := withLimits(t, true, &tollgatev1.Limit{Name: "api", Limit: 1, WindowSeconds: 1})
+		before := p.Version()
+		advance(t, p, c.update, new(nodev1.Update))
+		if p.HasLimitsOf(before) != c.same || !p.HasLimitsOf(before+1) || p.HasLimitsOf(before-1) || p.HasLimitsOf(p.Version()+1) {
+			t.Errorf("after %s at version %d, the limits are those of version %d", name, before+1, p.view.Load().limitsFrom)
+		}
+	}
+}
+
 func costing(n int64) func(*Call) { return func(c *Call) { c.Cost = CostOf(n) } }
 
 func TestALimitTakesAPatternSeveralMethodsAndTheCallsCost(t *testing.T) {

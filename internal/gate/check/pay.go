@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate/tollgate/api/batch"
@@ -112,14 +113,18 @@ func (k *Checker) decideAgain(c *Call, now clock.Instant, a *Answer) bool {
 	return true
 }
 
+// spareVerdicts are for a second look at a call. A new one brings a workspace, and one of those for each hop would keep the collector busy.
+var spareVerdicts = sync.Pool{New: func() any { return new(policy.Verdict) }}
+
 // mayHaveSpentARaise reports whether a call has been paid for from a limit that is higher now than at its version.
 func (k *Checker) mayHaveSpentARaise(c *Call, a *Answer) bool {
 	p := k.view.Load().Policy
-	if a.charge.Outcome != bank.Paid || p.Version() == a.Version {
+	if a.charge.Outcome != bank.Paid || p.HasLimitsOf(a.Version) {
 		return false
 	}
-	var now policy.Verdict
-	p.Decide(&c.Call, a.At.Wall, &now)
+	now := spareVerdicts.Get().(*policy.Verdict)
+	defer spareVerdicts.Put(now)
+	p.Decide(&c.Call, a.At.Wall, now)
 	return slices.ContainsFunc(now.Limits, func(l policy.Limit) bool {
 		return slices.ContainsFunc(a.Limits, func(old policy.Limit) bool { return old.Account == l.Account && old.Units < l.Units })
 	})

@@ -134,8 +134,9 @@ func (a *Answer) leaveSourcePlace() {
 // tenantOf looks up a key ahead of the order of tests, which puts versions first. All keys that are
 // unknown or dead count as one tenant with no name, so a leaked key cannot fill its owner's places once it is revoked.
 func (k *Checker) tenantOf(key []byte, wall clock.UnixNanos) string {
-	var v policy.Verdict
-	k.view.Load().Policy.Identify(&policy.Call{Key: key}, wall, &v)
+	v := spareVerdicts.Get().(*policy.Verdict)
+	defer spareVerdicts.Put(v)
+	k.view.Load().Policy.Identify(&policy.Call{Key: key}, wall, v)
 	if v.Reason != policy.Allowed {
 		return ""
 	}

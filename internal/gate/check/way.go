@@ -97,7 +97,7 @@ func (k *Checker) nextPass(c *Call, a *Answer) {
 		k.decideAside(c, a)
 		k.charge(a)
 	}
-	if a.isHeld() && !k.keepPlace(c, a) {
+	if a.ReleaseWorkspace(); a.isHeld() && !k.keepPlace(c, a) {
 		k.goWithout(a)
 	}
 }
