@@ -2,6 +2,8 @@ package policy
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 )
@@ -37,6 +39,14 @@ func validParent(t *tollgatev1.Tenant) error {
 		return errors.New("parent: a tenant cannot be its own parent")
 	}
 	return validName("parent", t.GetParent())
+}
+
+// validOwnName keeps a new limit from passing for a parent's. One that was saved with such a name can still be deleted.
+func validOwnName(l *tollgatev1.Limit) error {
+	if strings.HasPrefix(l.GetName(), ParentPrefix) {
+		return fmt.Errorf("name: it may not begin with %q, which marks the limits of a tenant's parent", ParentPrefix)
+	}
+	return nil
 }
 
 // NameFor returns the name by which a tenant knows a limit that it pays.

@@ -259,7 +259,7 @@ func validTerms(l *tollgatev1.Limit) error {
 	if l.GetEnvoy() != nil {
 		return validEnvoyLimit(l)
 	}
-	return first(validHolds(l), validBalance(l), validMeter(l), validSubject(l), validBound(l), validNarrowing(l))
+	return first(validOwnName(l), validHolds(l), validBalance(l), validMeter(l), validSubject(l), validBound(l), validNarrowing(l))
 }
 
 func validBound(l *tollgatev1.Limit) error {
