@@ -45,7 +45,7 @@ func (s *settler) callThroughProxy(l *line) {
 	if o.reached.Load() == 0 {
 		return
 	}
-	time.Sleep(time.Until(time.UnixMicro(o.reached.Load()).Add(o.takes + 10*time.Millisecond)))
+	time.Sleep(time.UnixMicro(o.reached.Load()).Add(o.takes + 10*time.Millisecond).Sub(wall()))
 	record(&Event{Kind: "settlement", Who: byProxy, Node: l.Name, Key: e.Key, Echo: id, Limit: int64(o.status), Cost: o.cost,
 		Sent: max(o.reached.Load(), o.answered.Load()), Got: e.Got, Failed: e.Status != o.status})
 	if e.Status == o.status {
