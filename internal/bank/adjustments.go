@@ -1,25 +1,22 @@
 package bank
 
-import (
-	"math"
-
-	"github.com/tollgate/tollgate/internal/bank/book"
-)
+import "github.com/tollgate/tollgate/internal/bank/book"
 
 // Nearly every settlement changes a pool, and a row takes the backups several times as long to read as the settlement took the bank.
-// So if settlements are all that has changed a lasting window since they had its row, they are sent only what its pool has left.
+// So if settlements are all that has changed a lasting window since they had its row, they are sent only what is left and what is used.
 
 // An adjustment is that.
 type adjustment struct {
-	account uint32
-	lot     book.Time
-	left    float64
+	account    uint32
+	lot        book.Time
+	left, used float64
 }
 
 func (a *adjustment) code(c *coder) {
 	number(c, &a.account)
 	number(c, &a.lot)
 	c.units(&a.left)
+	c.signed(&a.used)
 }
 
 // adjust is changed, for a pool that a settlement has paid into or out of.
@@ -42,7 +39,7 @@ func (b *bank) flushAdjustments(m *draft) {
 		p := &r.latest
 		isPlain := p.asOf == t.lot && t.debt == 0 && r.advance.lot == 0 && p.left >= p.till
 		if t.isAdjusted = false; isPlain && t.isBacked && t.backedHad == p.had && !r.isDirty {
-			(&adjustment{id, p.asOf, p.left - p.till}).code(m.add(adjustmentKind))
+			(&adjustment{id, p.asOf, p.left - p.till, p.used}).code(m.add(adjustmentKind))
 			continue
 		}
 		t.isBacked, t.backedHad = isPlain, p.had
@@ -56,6 +53,6 @@ func (v *vault) readAdjustment(c *coder) {
 	var a adjustment
 	a.code(c)
 	if r := v.rows.find(a.account); r != nil && r.latest.asOf == a.lot && !c.failed {
-		r.latest.used, r.latest.left = math.Max(r.latest.used-(a.left-r.latest.left), 0), a.left
+		r.latest.used, r.latest.left = a.used, a.left
 	}
 }

@@ -1,7 +1,6 @@
 package bank
 
 import (
-	"math"
 	"unsafe"
 )
 
@@ -75,15 +74,9 @@ func (s *stake) code(c *coder) {
 	number(c, &s.term)
 	number(c, &s.asOf)
 	c.units(&s.whole)
-	for _, amount := range [...]*float64{&s.left, &s.traded, &s.spent} {
-		size, isNegative := math.Abs(*amount), *amount < 0
-		c.flags(&isNegative)
-		if c.units(&size); c.reading {
-			if *amount = size; isNegative {
-				*amount = -size
-			}
-		}
-	}
+	c.signed(&s.left)
+	c.signed(&s.traded)
+	c.signed(&s.spent)
 }
 
 func (b *bank) flushStakes(m *draft) {

@@ -118,7 +118,7 @@ func (b *bank) survey(q *nodev1.Balance) *nodev1.Pool {
 		return nil
 	}
 	_, debt := b.pending(e, p)
-	return &nodev1.Pool{Left: p.left, Spent: int64(p.used + debt), Held: p.held(), Sold: p.sold(), Recalled: p.gates == holdNone, HomeSince: int64(e.demand.HomeSince(b.time))}
+	return &nodev1.Pool{Left: p.left, Spent: int64(max(p.used+debt, 0)), Held: p.held(), Sold: p.sold(), Recalled: p.gates == holdNone, HomeSince: int64(e.demand.HomeSince(b.time))}
 }
 
 func (b *bank) surveySubject(q *nodev1.Balance) *nodev1.Pool {

@@ -222,7 +222,7 @@ func (p *pile) code(c *coder) {
 	}
 	number(c, &p.dealtAt)
 	c.units(&p.had)
-	c.units(&p.used)
+	c.signed(&p.used) // a refund may come before its gate's report
 	number(c, &p.drawn)
 	number(c, &p.deposited)
 	number(c, &p.vacancies)

@@ -155,6 +155,15 @@ func (c *coder) units(u *float64) {
 	}
 }
 
+// signed is units for an amount that may be negative.
+func (c *coder) signed(u *float64) {
+	size, isNegative := math.Abs(*u), *u < 0
+	c.flags(&isNegative)
+	if c.units(&size); c.reading {
+		*u = either(isNegative, -size, size)
+	}
+}
+
 // estimate codes an amount that only tuning reads, to seven digits.
 func (c *coder) estimate(u *float64) {
 	switch {

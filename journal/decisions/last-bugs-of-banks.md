@@ -13,6 +13,7 @@
 | A bucket that had just been lowered to a burst of 30 passed 31 at once (seed 102249). | A deposed bank still sold from its pool, and its heir from what gates had given back. The lowering cut each to the new room by itself. | An heir's pool is emptied if the terms or the deal change while the last bank may be selling. | To refuse gates' refunds for that time, which would cost calls at every takeover. |
 | A bucket passed a tenth of a call too many (seed 106280). | An heir took its slack off the pool, but a new deal had just moved the units to the spill. | It drops the spill. | |
 | A balance said `limit_reached` with 2% left, for good (seed 102889). | A report to the log counted a sale that was then undone, and reports never fall. | They leave out sales that gates have yet to confirm. | |
+| After a takeover, a balance said `limit_reached` with 1% left (seed 202632). | A refund that comes before its gate's report makes the bank's count negative. Backups took that for zero, and the heir then added the report. | Backups are sent the count with its sign, in adjustments too. | |
 | When one of two gates failed, the keeper deposed the other, which was only overloaded. | A lone backup waited 0.4 s. | If the bank serves no other gate and no front, a keeper waits 2.9 s, unless their link breaks. | To wait longer always, which would delay every takeover that helps somebody. |
 
 The last is shown only by a stall in simulation. The run at 2M calls a second that found it has not been repeated, and we do not know how long that gate was silent.
@@ -31,6 +32,7 @@ Seeds 1764, 3290, 4275 and 5327 had stopped failing before these changes, so we 
 | Seeds 22183 and 100259: each subject loses its slack, though a region stopped cleanly. | The bank and its keeper stopped together. The bank left a file, but the keeper was still listed, and took over as after a crash. That is what saves the line if the gate has no disk. |
 | Seed 1904: a month loses 2 units. | It was made as a gate stopped in a region that was cut off. We infer that the bank took back that seat only up to its own horizon. To take more would trust the gate's clock. |
 | Seed 2373: a global subject does not spend its window. | It was still being paid when the simulation's caller ran out of time, in calls of 3 units. Why those were so small is not traced. |
+| Seed 204894: a window of a second says `limit_reached` in its last 10 ms, and then pays from a refund. | A tab is of one window, so the holds of the last count as spent once the next has a hold. That lasts only for the tolerance of clocks. |
 | Seed 32695: a window of 9,138 loses one unit. | We take it for [a loan that crosses a window's start](rows-and-seats.md#wrong-answers-that-were-mended-with-these), since such loans were being made. It is not traced further. |
 
 ## Units that stalls lose

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	nodev1 "github.com/tollgate/tollgate/api/tollgate/node/v1"
 	tollgatev1 "github.com/tollgate/tollgate/api/tollgate/v1"
 	"github.com/tollgate/tollgate/internal/bank"
 	"github.com/tollgate/tollgate/internal/bank/book"
@@ -216,5 +217,22 @@ func TestANewLineWaitsForCallsThatBeganBeforeTheirHoldWasShortened(t *testing.T)
 		if !isPaidAt(ends + 5*time.Second) {
 			t.Errorf("after %d edits, the place is not free once the first hold has ended", edits)
 		}
+	}
+}
+
+// The first refund reaches the backups as a row, and the second as an adjustment. The gate reports both calls only to the heir.
+func TestAnHeirDoesNotCountWhatWasRefundedBeforeItsGateReportedIt(t *testing.T) {
+	const limit, cost = 1_000_000, 50
+	r := storyOf([]int{3}, book.Spec{Period: 3600, Limit: limit})
+	p := r.plainGate(0)
+	for range 2 {
+		r.settleAt(p, r.hold(p, bank.Item{Cost: cost, Limit: limit}), 0)
+	}
+	r.bankOf(0).kill(false)
+	r.runFor(2 * time.Minute)
+	s, heir := r.log.ledger.Book().Statement(1, book.Period(3600).At(r.wall())), r.bankOf(0)
+	q := &nodev1.Balance{Account: 1, Created: s.Created, WindowEnd: int64(s.Window.End)}
+	if heir.node.Survey(&nodev1.BankSurvey{Balances: []*nodev1.Balance{q}}, heir.instant()); q.Pool.Spent != 0 {
+		t.Errorf("%d units count as spent", q.Pool.Spent)
 	}
 }
