@@ -206,7 +206,7 @@ func (b *banks) follow(ctx context.Context) error {
 			history, index, err = b.install()
 			clock.Sleep(ctx, horizonEvery/10) // the tail may be a moment behind the store
 		case len(feed) > 0:
-			index, err = reached, b.apply(feed)
+			index, err = reached, b.apply(ctx, feed, reached)
 		default:
 			b.driver.Node.SetHorizon(horizons.Epoch, book.Time(horizons.Applied))
 			beat.Reset(clock.UntilBeat(horizonEvery))
@@ -239,17 +239,40 @@ func (b *banks) install() (history, index uint64, err error) {
 	return history, index, err
 }
 
-func (b *banks) apply(feed [][]byte) error {
+// apply gives the node some of the feed, which leads to an index.
+func (b *banks) apply(ctx context.Context, feed [][]byte, reached uint64) error {
 	for _, message := range feed {
 		var m nodev1.BookFeed
 		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(message, &m); err != nil {
 			return err
 		}
-		if m.Book != nil {
-			b.driver.Node.Apply(m.Book, b.driver.Now())
+		if m.Book == nil {
+			continue
 		}
+		if slices.ContainsFunc(m.Book.Posts, b.mayRelieve) {
+			b.awaitGates(ctx, reached)
+		}
+		b.driver.Node.Apply(m.Book, b.driver.Now())
 	}
 	return nil
+}
+
+// mayRelieve reports whether a post may end this keeper's work as its region's bank or a backup.
+func (b *banks) mayRelieve(post *nodev1.BookPost) bool {
+	if pki.Region(post.Bank.GetName()) != pki.Region(b.cfg.Name) || book.NodeID(post.Bank.GetId()) == b.driver.Self().ID {
+		return false
+	}
+	stats := b.driver.Node.Stats()
+	return stats.IsBank || stats.IsBackup
+}
+
+// awaitGates waits until gates may be shown an index, which is a round trip between regions after a keeper has it.
+// Until then they go by the old post, and their hops would time out if the keeper no longer answered under it.
+func (b *banks) awaitGates(ctx context.Context, index uint64) {
+	ctx, cancel := context.WithTimeout(ctx, lease.Length/2) // the node's horizon stands still meanwhile
+	defer cancel()
+	_, version := b.store.Tail().Covering(index)
+	_ = b.awaitConfirmed(ctx, version) // if the log is stuck, the node goes on without the gates
 }
 
 // resign is the first part of a keeper's stop, during which it still does all its work. It waits for gates that are stopping too,
