@@ -33,6 +33,8 @@ Seeds 1764, 3290, 4275 and 5327 had stopped failing before these changes, so we 
 | Seed 1904: a month loses 2 units. | It was made as a gate stopped in a region that was cut off. We infer that the bank took back that seat only up to its own horizon. To take more would trust the gate's clock. |
 | Seed 2373: a global subject does not spend its window. | It was still being paid when the simulation's caller ran out of time, in calls of 3 units. Why those were so small is not traced. |
 | Seed 204894: a window of a second says `limit_reached` in its last 10 ms, and then pays from a refund. | A tab is of one window, so the holds of the last count as spent once the next has a hold. That lasts only for the tolerance of clocks. |
+| Seed 309369: `limit_reached` comes with one unit left. | Mail was seconds late and out of order, and we infer that a region's old word counted as new, since letters have no dates. Dates would make every `limit_reached` after a fault depend on clocks. |
+| Seed 308519: a month loses 24 of 72,260 units. | It was made under a slow log, as two gates stopped. That is two seats' parts, and is not traced further. |
 | Seed 32695: a window of 9,138 loses one unit. | We take it for [a loan that crosses a window's start](rows-and-seats.md#wrong-answers-that-were-mended-with-these), since such loans were being made. It is not traced further. |
 
 ## Units that stalls lose
