@@ -191,7 +191,7 @@ func (v *saver) takeStock(gatesFate string) {
 	rest := granted + newGrant - drain("a new grant can be spent after a restore", newGrant-owed, newGrant)
 	e := v.p.cli(program, "limit", "reopen", v.owner, "--yes")
 	expect("a balance can be reopened after a restore", e.Limit == 0, e)
-	drain("reopening gives back what the backup did not know to be spent of a balance", rest-spent, rest-v.early+granted/100) // 1% may be unreported
+	drain("reopening gives back what the backup did not know to be spent of a balance", rest-spent, rest-v.early+int64(len(v.p.Regions))*granted/100) // 1% may be unreported in each region
 	v.p.cli(program, "limit", "reopen", v.owner, "--yes")
 	drain("reopening a balance again gives nothing", 0, 0)
 }
