@@ -45,10 +45,12 @@ type dealer struct {
 // lead submits a seal and a list of regions, if this keeper leads and they are due. heard is as heardHere returns it.
 func (b *banks) lead(d *dealer, heard []uint32) {
 	now, status, summary := b.clock.Awake(), b.log.RecentStatus(), b.store.Book()
-	serving := b.heardAnywhere(heard, now)
+	serving := b.heardAnywhere(heard, now, (*bankPeer).hearsBank)
 	for _, region := range serving {
 		d.heardAt[region] = max(d.heardAt[region], now)
 	}
+	// Hearsay is older, so it keeps a region dealt only while it lasts, and a dead one is undealt no later for it.
+	serving = b.heardAnywhere(serving, now, (*bankPeer).hearsOfBank)
 	for region, post := range summary.Posts {
 		if post.Tenure != d.tenures[region] {
 			d.tenures[region], d.heardAt[region] = post.Tenure, now+heardFor
@@ -109,14 +111,14 @@ func keepersAreSilent(status *replog.Status, region string) (silent bool) {
 	return silent
 }
 
-// heardAnywhere returns the regions whose banks this keeper hears, or any other that it hears from.
-func (b *banks) heardAnywhere(here []uint32, now time.Duration) (regions []uint32) {
+// heardAnywhere returns the regions in here, and those whose banks any other keeper hears.
+func (b *banks) heardAnywhere(here []uint32, now time.Duration, hears func(*bankPeer, int, time.Duration) bool) (regions []uint32) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for region, post := range b.store.Book().Posts {
 		heard := slices.Contains(here, uint32(region))
 		for _, p := range b.peers {
-			heard = heard || p.hearsBank(region, now)
+			heard = heard || hears(p, region, now)
 		}
 		if heard && post.Line != 0 {
 			regions = append(regions, uint32(region))

@@ -31,6 +31,10 @@ type bankPeer struct {
 
 	hears  []uint32      // the regions whose banks it last said that it hears
 	saidAt time.Duration // by the time awake
+
+	// The same at second hand. Only the leader is told this, since it may have lost its own link to a region that is well.
+	hearsOf   []uint32
+	relayedAt time.Duration
 }
 
 // tendPeers keeps a lane to every other keeper.
@@ -81,10 +85,10 @@ func (b *banks) serveKeeper(_ context.Context, conn *link.Conn) {
 			from, to, msg := f.Mail()
 			b.carry(from, to, msg, false)
 			return nil
-		case banklink.Presence:
+		case banklink.Presence, banklink.Hearsay:
 			p := new(nodev1.BankPresence)
 			err := f.Decode(p)
-			b.hearPeer(conn.Peer().Name, p.Regions)
+			b.hearPeer(conn.Peer().Name, f.Kind(), p.Regions)
 			return err
 		case banklink.Survey:
 			s := new(nodev1.Survey)
@@ -98,11 +102,13 @@ func (b *banks) serveKeeper(_ context.Context, conn *link.Conn) {
 	}
 }
 
-func (b *banks) hearPeer(name string, regions []uint32) {
+func (b *banks) hearPeer(name string, kind banklink.Kind, regions []uint32) {
 	now := b.clock.Awake()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if p := b.peers[name]; p != nil {
+	if p := b.peers[name]; p != nil && kind == banklink.Hearsay {
+		p.hearsOf, p.relayedAt = regions, now
+	} else if p != nil {
 		if !slices.Equal(regions, p.hears) {
 			b.wake()
 		}
@@ -114,12 +120,20 @@ func (p *bankPeer) hearsBank(region int, now time.Duration) bool {
 	return now-p.saidAt < heardFor && slices.Contains(p.hears, uint32(region))
 }
 
+func (p *bankPeer) hearsOfBank(region int, now time.Duration) bool {
+	return now-p.relayedAt < heardFor && slices.Contains(p.hearsOf, uint32(region))
+}
+
 func (b *banks) tellPeers(heard []uint32) {
+	leader, heardOf := b.log.RecentStatus().Leader, b.heardAnywhere(heard, b.clock.Awake(), (*bankPeer).hearsBank)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, p := range b.peers {
-		if p.conn != nil {
-			banklink.Send(p.conn, banklink.Presence, &nodev1.BankPresence{Regions: heard})
+	for name, p := range b.peers {
+		if p.conn == nil {
+			continue
+		}
+		if banklink.Send(p.conn, banklink.Presence, &nodev1.BankPresence{Regions: heard}); name == leader {
+			banklink.Send(p.conn, banklink.Hearsay, &nodev1.BankPresence{Regions: heardOf})
 		}
 	}
 }

@@ -25,6 +25,7 @@ const (
 	Command       // a BankCommand
 	Presence      // a BankPresence
 	Survey        // a Survey, or the answer to one
+	Hearsay       // a BankPresence, of the banks that the sender or any keeper which it hears from has heard
 )
 
 const (
