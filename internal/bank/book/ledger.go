@@ -20,6 +20,7 @@ type Ledger struct {
 	endedAt  Time // the time of the last update. That is what is saved, so that rows do not depend on how often they are.
 
 	index uint64           // of the entry being applied
+	leap  Time             // that entry's
 	seal  *nodev1.BookSeal // that entry's, if it has sealed anything
 	// newSlots are those that the entry has made.
 	newSlots map[uint32]bool
@@ -42,6 +43,7 @@ func (l *Ledger) Book() *Book { return l.book }
 type Entry struct {
 	Index uint64
 	Time  Time // the log's, which falls only when an epoch begins
+	Leap  Time // by how much that is ahead of the settled time
 	Epoch uint64
 	// Closed has the first and last time of each span that an earlier epoch may have used. It is read only when an epoch begins.
 	Closed []int64
@@ -52,7 +54,7 @@ type Entry struct {
 // Begin starts an entry. Edits and a command may follow, and End must.
 func (l *Ledger) Begin(e Entry) {
 	b := l.book
-	l.index = e.Index
+	l.index, l.leap = e.Index, e.Leap
 	clear(l.newSlots)
 	if e.Epoch != b.epoch && !b.isCarriedPast(e.Epoch) {
 		l.enterEpoch(e)

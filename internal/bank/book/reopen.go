@@ -226,7 +226,7 @@ func (l *Ledger) replace(id uint32, w Window, g *nodev1.WindowGrant, fromZero bo
 func (l *Ledger) editReopening(id uint32, w Window, edit func(*Reopening)) {
 	b := l.book
 	p := b.past(id)
-	p.reopenings = slices.DeleteFunc(p.reopenings, func(old Reopening) bool { return old.end <= b.forgotten() })
+	p.reopenings = slices.DeleteFunc(p.reopenings, func(old Reopening) bool { return l.mayDrop(id, old.end) })
 	r := p.reopening(w.End)
 	r.At = max(b.time, r.At+1)
 	edit(r)

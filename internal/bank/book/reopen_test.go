@@ -141,6 +141,23 @@ func TestAClosedWindowReopensLessWhatWasKnownToBeSpent(t *testing.T) {
 	}
 }
 
+func TestWhatWasSpentOutlastsALeapThatIsPutBack(t *testing.T) {
+	r, w := newMonth(100)
+	r.send("a", 1, &nodev1.Move{Spent: 30, Traded: new(int64(0))})
+	const leap = 60 * 24 * time.Hour
+	before := r.Time
+	r.Leap = Time(leap.Milliseconds())
+	r.wait(leap)
+	m := &nodev1.Move{Account: 1, WindowEnd: int64(Month.At(r.Time).End), Line: 1, Spent: 5, Traded: new(int64(0))}
+	r.command(&nodev1.BankCommand{Region: "a", Moves: []*nodev1.Move{m}})
+	equal(t, "spent in the wrong month", r.b.Reported(1, Month.At(r.Time), 1).Spent, 5)
+
+	r.Epoch, r.Closed, r.Time, r.Leap = 2, []int64{int64(start), int64(before)}, before, 0
+	r.wait(time.Minute)
+	equal(t, "known to be spent", r.b.Reopening(1, w).SpentEarlier, 30)
+	equal(t, "granted", r.reopen(new(nodev1.WindowGrant), false, math.MaxUint64), 70)
+}
+
 func TestReopeningAllOpensOnlyLongWindowsOfLaterAccounts(t *testing.T) {
 	r, w := newMonth(100)
 	r.Epoch, r.Closed = 2, []int64{int64(start), int64(r.Time)}

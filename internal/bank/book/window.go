@@ -247,13 +247,18 @@ func (l *Ledger) move(m *nodev1.Move, mayDraw bool) {
 	}
 }
 
+// mayDrop reports whether the rows of a window that ends at some time may go. A long one's outlast a leap, since the time may be put back.
+func (l *Ledger) mayDrop(id uint32, end Time) bool {
+	return end <= l.book.forgotten()-l.leap || end <= l.book.forgotten() && !l.book.accounts[id].IsLong()
+}
+
 // editMove changes a line's totals in a window that is dealt. It first writes the window's late openings into its rows.
 func (l *Ledger) editMove(id uint32, w Window, line Line, edit func(*move)) {
 	b := l.book
 	var late []move
 	b.balance(id, w, Never, func(l Line, units int64) { late = append(late, move{line: l, drawn: units}) })
 	p := b.past(id)
-	p.moves = slices.DeleteFunc(p.moves, func(old move) bool { return old.end <= b.forgotten() })
+	p.moves = slices.DeleteFunc(p.moves, func(old move) bool { return l.mayDrop(id, old.end) })
 	var total *move
 	for _, c := range append(late, move{line: line}) {
 		i := slices.IndexFunc(p.moves, func(old move) bool { return old.end == w.End && old.line == c.line })

@@ -156,6 +156,7 @@ func (t *txn) lookUpInBatch(key []byte) ([]byte, bool, error) {
 // beginEntry tells the book of an entry, before the entry's command is applied.
 func (t *txn) beginEntry(history uint64) {
 	e := book.Entry{Index: t.entry.Index, Time: book.Time(t.entry.Time), Epoch: replog.Epoch(history, t.entry.Era), OpensNew: t.entry.Witnessed}
+	e.Leap = book.Time(t.entry.Time - t.entry.Settled)
 	for _, span := range t.entry.Used {
 		e.Closed = append(e.Closed, span.From, span.To)
 	}
