@@ -144,7 +144,7 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 }
 
 // stories are the witnesses of rules that the seeds seldom reach.
-const stories = "TestAnExcess|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
+const stories = "TestAGiftThat|TestAnExcess|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
 
 // playWith builds the tests from edited source, and returns a function that runs some of them and returns what that printed.
 func playWith(t *testing.T, edited *overlay.Overlay) func(tests string, from, seeds int) []byte {

@@ -1,5 +1,5 @@
 about: Three regions are lost at once, then all five. Everyone must refuse, and then carry on with nothing lost.
-duration: 100s
+duration: 110s                  # stopping every node takes up to 10 s, and the last recovery needs its 10 s too
 clients: {stay: true}
 traffic: [{rate: 1k, sessions: 10}]
 changes: {rate: 10}
