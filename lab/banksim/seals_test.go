@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -58,6 +59,27 @@ func TestALateSealRefusesNoCallThatBothTermsAllow(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The bank takes a float away while a seal is late, and every call hops until the gates have another.
+func TestABusyBucketHasItsFloatBackSoonAfterAnEdit(t *testing.T) {
+	l := bucket(4000, time.Second, 12_000)
+	r := newRun(1, []int{2, 2, 2}, []tenant{{limits: []limit{l}, rate: 2000, atHome: 1, seed: 1}})
+	const editedAt, lateBy = 10 * time.Second, 500 * time.Millisecond
+	r.at(r.start+editedAt, func() {
+		l.units++
+		r.slowly(lateBy, func() { r.log.ledger.Edit(1, l.spec()) })
+	})
+	var first, last time.Duration
+	r.onAnswer = func(a arrival, _ *bank.Charge, hopped bool) {
+		if hopped && a.at > editedAt {
+			first, last = cmp.Or(first, a.at), a.at
+		}
+	}
+	r.play(r.draw(editedAt + 7*time.Second))
+	if first == 0 || last-first > lateBy+500*time.Millisecond {
+		t.Errorf("calls hopped from %v to %v after the edit", first-editedAt, last-editedAt)
 	}
 }
 

@@ -115,7 +115,9 @@ func (d *Demand) Review(v *View) (p Plan) {
 	d.calm, d.reviewAt = float32(d.calmFor(v)), v.Now+reviewEvery
 	if v.Bucket {
 		safe := safeClumps * v.clump() * v.Cost
-		if v.Floated.Room == 0 && v.Held.Room > safe {
+		if v.Floated.Room == 0 && p.ChangesFloat {
+			d.reviewAt = v.Now + reviewWishEvery
+		} else if v.Floated.Room == 0 && p.Float.Room == 0 && v.Held.Room > safe {
 			safe, d.reviewAt = safeClumpsInPool*v.clump()*v.Cost, v.Now+reviewPoolEvery
 		}
 		d.mayLack, d.safePool = float32(v.Held.Room-safe), float32(safe-v.Floated.Room)
@@ -128,9 +130,11 @@ const (
 	safeClumps = 8
 	// reviewEvery is how often such a one is reviewed all the same, since its rate may have changed.
 	reviewEvery book.Time = 400
-	// These are for one that is as large and has no float, as in a large region. The bank sees each of its calls as it comes.
+	// These are for one that is as large and is to have no float, as in a large region. The bank sees each of its calls as it comes.
 	safeClumpsInPool           = 5
 	reviewPoolEvery  book.Time = 2000
+	// reviewWishEvery is for one that should have a float and has none, since all of its calls hop. A wish fails while an edit awaits its seal.
+	reviewWishEvery book.Time = 50
 )
 
 // IsWorthReview reports whether a bucket should be reviewed, when a gate has said that it is low.
