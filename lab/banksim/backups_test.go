@@ -167,3 +167,22 @@ func TestAKeeperThatMissedAFlushIsNoHeirToTheNextBank(t *testing.T) {
 		t.Errorf("reached early: %d were paid after the keeper took over", paid)
 	}
 }
+
+// The account is idle from before the heir starts, so no flush brings its row.
+func TestALateBackupKnowsWhatWasSpentBeforeItCame(t *testing.T) {
+	const limit = 30
+	r := story([]int{1}, window(limit, month))
+	old := r.bankOf(0)
+	paid, _ := r.spend(old, 0)
+	r.runFor(time.Minute)
+	heir := r.world.start(0, gate)
+	r.runFor(5 * time.Second)
+	old.kill(false)
+	r.runFor(5 * time.Second)
+	if r.bankOf(0) != heir || paid != limit {
+		t.Fatalf("%d were paid, and the post is %+v", paid, r.log.post(0))
+	}
+	if more, _ := r.spend(heir, 0); more > 0 {
+		t.Errorf("overspent: the heir paid %d more", more)
+	}
+}

@@ -90,7 +90,7 @@ var rules = []struct {
 	{"8 a window is said to be spent only once the backups know", "reached early", []patch{{"rows.go", "!e.Bucket && e.flush > b.backed", "false"}}},
 	{"8 and only with the word of every gate that may have units", "reached early", []patch{{"notices.go", "r.doubted = true\n\t\t}\n\t}\n\treturn at", "_ = r\n\t\t}\n\t}\n\treturn at"}}},
 
-	{"9 a backup has every row", "overspent|panic", []patch{{"backups.go", "b.writeNext(m, &to.next, 8*fullMessage)", "to.next.account = b.size()"}}},
+	{"9 a backup has every row", "overspent|panic", []patch{{"vault.go", "r.created != 0 && at.segment == 0", "false"}}},
 	{"9 a keeper's copy goes on only from the heir's flush", "overspent|panic|reached early", []patch{{"resume.go", " && n.copy.version == v", ""}}},
 	{"9 a stranger begins a new line", "overspent", []patch{{"book/post.go", "p.Line, p.Ended = l.lastLine, l.endedAfter(old)", "if p.Line == 0 {\np.Line = l.lastLine\n}"}}},
 	{"9 a file goes on only from the latest tenure", "overspent|panic", []patch{
@@ -144,7 +144,7 @@ func plant(t *testing.T, patches []patch) *overlay.Overlay {
 }
 
 // stories are the witnesses of rules that the seeds seldom reach.
-const stories = "TestAGiftThat|TestAnExcess|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
+const stories = "TestALateBackup|TestAGiftThat|TestAnExcess|TestALateTopUp|TestALateRefund|TestAKeeperThat|TestAHandOverLoses|TestAWindowIsNotReachedWhileAnHeir|TestALoweringHolds|TestAPausedGate|TestAllowances|TestABankThatWakes|TestAnHeirTakes|TestARecallFinds"
 
 // playWith builds the tests from edited source, and returns a function that runs some of them and returns what that printed.
 func playWith(t *testing.T, edited *overlay.Overlay) func(tests string, from, seeds int) []byte {
