@@ -1,6 +1,6 @@
 # PX11: HAProxy cuts an answer that follows a 1xx
 
-Fixed for 100. An answer that a 103 puts at risk is refused.
+Fixed for 100. 0.3.0 refused an answer that a 103 puts at risk, and by [the design of 0.4.0](../decisions/from-the-head.md) that is left to HAProxy again.
 
 **Found by** an outside test of the connectors.
 

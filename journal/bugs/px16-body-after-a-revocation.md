@@ -1,6 +1,6 @@
 # PX16: a body that is written after a revocation reaches the API
 
-Fixed at the gate's proxy, and bounded in time behind the others.
+Fixed at the gate's proxy, and in 0.3.0 bounded in time behind the others. By [the design of 0.4.0](../decisions/from-the-head.md) it no longer is.
 
 **Found by** an outside test of the connectors.
 

@@ -1,6 +1,6 @@
 # PX4: an upload that the API has accepted is cut
 
-Fixed at the gate's proxy, and in part behind Traefik and Caddy. Open behind HAProxy.
+Fixed at the gate's proxy, and in 0.3.0 in part behind Traefik and Caddy. By [the design of 0.4.0](../decisions/from-the-head.md) it is left to each of the other proxies.
 
 **Found by** an outside test of the connectors.
 

@@ -1,6 +1,6 @@
 # PX5: an answer that the API broke off looks whole
 
-Fixed at the gate's proxy. The configs of the others refuse what their proxy cannot carry.
+Fixed at the gate's proxy. In 0.3.0 the configs of the others refused what their proxy cannot carry, and by [the design of 0.4.0](../decisions/from-the-head.md) they no longer do.
 
 **Found by** an outside test of the connectors.
 

@@ -91,6 +91,20 @@ These are points of all calls lost when warm, by tenants under 24 calls a second
 Asking only the busiest region saved a quarter of the asks, and cost 0.008. Having gates tick 2 ms before their bank gained about 0.01, since an ask no longer waits a beat. A beat of 4 ms would gain 0.010 more, for up to five times the letters.
 Forgetting the rate of a region that has fallen silent takes a moving bucket from 75% to 90%. Floating no bucket that gives a gate under a call and a half nearly halves the notices on eight gates.
 
+## Dear calls in several regions
+
+A bargain evens out what regions have. So if several each retried a call that cost more than a region's part, each kept a part of a call, and the limit locked with its units unspent.
+Now a region that is gathering for a dear call gives way to one that lacks less, and keeps the call's cost from all others.
+
+| Of 24 stories in simulation, with two to five regions that retry for 12 s | Every call that fits was paid |
+|---|--:|
+| The bargain alone | 3 |
+| The region that lacks less goes first | 18 |
+| And at a tie, the earlier region | 20 |
+| And it keeps its units from regions that are refusing nothing | 22 |
+
+The last two are buckets whose calls add up to exactly the burst. With 2% to spare they pass, as in `TestDearCallsInSeveralRegionsDoNotLockALimit`.
+
 ## What failed
 
 - **Pricing a bucket's room by the next second alone** got 99.34%. A loan is for good, so idle regions gave away all their room, and then refused whole clumps.

@@ -20,7 +20,7 @@ Only the chosen option of each was built. The others were rejected by reasoning,
 | Which of a slot's steps dealt a window | The one at the window's start, and any in which an account was born. A birth marks the step, once. | All of them, with no bound |
 | A deleted limit | Nothing changes but a flag. If it comes back with other terms, that is an edit, and holds about 2 s later. | Its limit falls to zero. Banks would deposit for every deleted account, and a bucket would come back empty. |
 | A new cluster's first deal | It holds from the beginning of time, with no seal, since nobody can have used anything before it. | Announced and sealed like any other. That is 2 s more, and buckets made before it would start empty. |
-| Who is dealt | Keepers tell each other five times a second which banks they hear. The leader writes the list when it differs from the deal. | Each keeper's list in the log, with rules for keepers that fall silent, as rosters have. Or passing on what others have heard: each step makes the news a latency younger, so a dead bank could go round for ever. |
+| Who is dealt | Keepers tell each other five times a second which banks they hear. They also tell the leader, and nobody else, which ones they have heard of from each other. The leader writes the list when it differs from the deal. | Each keeper's list in the log, with rules for keepers that fall silent, as rosters have. Or passing on among all keepers what others have heard: each step makes the news a latency younger, so a dead bank could go round for ever. |
 | A slow bucket's margin for clocks | If 50 ms of refill is under 1% of a call, or would take the only call, the bucket keeps its room and each call refills 50 ms slower. | Taking it from the room always, so that a burst of five a minute passes four |
 
 ## Late openings
@@ -45,6 +45,9 @@ So the wait is 1 s if the region's keepers are silent too, and an appointment co
 | From a kill to the new deal; from a cut; from a kill of the leader's region | 2.1 s; 2.3 s; 2.7 s | 1.2 s; 1.4 s; 2.6 s |
 | Calls told `share_empty`, of 258,000 at 85% of their limits, through those and two pauses | 10,200 | 8,633 |
 | Deals caused by pausing a keeper together with its region's bank | 0 | 0 |
+
+At first the leader went only by keepers that heard a bank themselves. So a region that had lost only its link to the leader's was undealt, and a quarter of its limited calls got 503 for as long as the cut lasted.
+Word at second hand now keeps a region dealt while it lasts. It does not count towards the waits above, and by reading it has ended before the shorter one has.
 
 ## Sealing sooner gained nothing
 

@@ -92,6 +92,7 @@ Each proxy's own bounds and faults stay. These are the ones that you are most li
 | nginx, HAProxy | Ends an event stream, or the wait for an answer, after 60 s of silence | `proxy_read_timeout`; `timeout server` |
 | All but Envoy | May lose a part of an upload that the API answers before it has read it | Read it first. Caddy 2.11 also has `enable_full_duplex`. |
 | Caddy 2.6, and HAProxy 2.6 in HTTP/2 | Ends an answer with no length properly, though the API broke it off | Use Caddy 2.11, or give answers a length. |
+| HAProxy | [Ends an answer in chunks early](../bugs/px11-haproxy-cuts-after-a-1xx.md), so that it looks whole, if it reads a 103 together with the answer's head | Send no early hints, or give answers a length. |
 | Caddy | Gives an empty 200 to a client that closes its sending half | |
 
 ## A method in a body
