@@ -111,6 +111,7 @@ Each page opens with its decision and whether that still stands.
 | [bank-tuning](bank-tuning.md) | Regions trade by what a unit is worth, and how near 99.99% any escrow can come |
 | [banks-under-load](banks-under-load.md) | Why banks collapsed at the full rate, and what each remedy gained |
 | [banks-messages](banks-messages.md) | What hops cost and wait for, and why edges set the tail of `plans` |
+| [garbage-of-hops](garbage-of-hops.md) | What swamped a cold start of `plans`, and what made a busy tenant of `real` hop |
 | [large-regions](large-regions.md) | Why 38 gates swamped their bank, what it now leaves undone, and how it leaves a slow machine |
 | [stolen-banks](stolen-banks.md) | What a stolen gate key can do through the banks' commands and mail, and the bounds on that |
 | [unknown-plans](unknown-plans.md) | Refusing a rule that restricts a plan which does not exist |

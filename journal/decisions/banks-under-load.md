@@ -48,7 +48,7 @@ Then 0192f5ba, which has neither, and 303999d1, which has both, ran in turn on `
 | 0192f5ba | 94.4, 99.0, 98.9 | 1,396, 9, 1 | 130, 222, 246 | late, 34, 17 | 28, 2, 58 |
 | 303999d1 | 99.1, 98.5, 93.7 | 2, 25, 1,302 | 232, 226, 197 | 23, 17, 31 | 3, 38, 247 |
 
-So **a cold start can still swamp a bank,** and three runs do not show that it does so less often. The bad run of 303999d1 was over in 7 s, and the host was taking much of the machine. [Two more causes](banks-messages.md#what-we-changed) have been mended since.
+So **a cold start can still swamp a bank,** and three runs do not show that it does so less often. The bad run of 303999d1 was over in 7 s, and the host was taking much of the machine. [Two more causes](banks-messages.md#what-we-changed) have been mended since, and so has [a later one](garbage-of-hops.md).
 
 ## Tuning for CPU
 

@@ -51,6 +51,6 @@ Of the gates' 19 cores, 11.2 and 8.8 were idle, and next to none waited for the 
 
 ## What stands in the way
 
-- **Gains that were measured alone do not show here.** [Deciding](../decisions/cheaper-calls.md) took a tenth to a fifth less. Settlement, meters, parents and the rules for large regions came in meanwhile, and gates make fewer moves to huge pages. We have not found which of those takes it back, and 561097c4 was not in this sitting.
-- **The cold start of `plans` has got worse since 6d77dcf7,** which passed 97.7 to 98.2% five times on shared cores. It is not traced, and should be first.
+- **The cold start, and the calls of `real` that waited, [have since been traced and mended](../decisions/garbage-of-hops.md).** A hop that outlasted a version made 11.5 KB of garbage, and a busy bucket got its float back late after an edit.
+- **Gains that were measured alone are small here.** [Deciding](../decisions/cheaper-calls.md) took a tenth to a fifth less, but is under half of all CPU.
 - [Hops and edges](../decisions/banks-messages.md#what-stands-in-the-way) and [a gate's stalls](../decisions/stalls-of-a-gate.md) have the rest.
