@@ -102,6 +102,7 @@ Each page opens with its decision and whether that still stands.
 | [banks](banks.md) | One bank in each region, and gates that hold only floats, and how that compares with the design that it replaced |
 | [book](book.md) | What the log decides for banks: terms, deals, posts and reserves |
 | [settlement](settlement.md) | Tickets that carry their holds, a bit for each at the bank, debts, and open calls |
+| [gathering-settlements](gathering-settlements.md) | Settlements share a flush only while their callers keep sending |
 | [banks-in-trouble](banks-in-trouble.md) | Hops that are given up, late seals, dead keepers and hand-overs |
 | [allowances](allowances.md) | How the gates of a busy region pay for subjects with no hop |
 | [global-subjects](global-subjects.md) | A subject's limit over all regions: shares by formula, which follow its calls |

@@ -1,7 +1,7 @@
 # An overloaded queue decides what keeps its wait short, and refuses the rest
 
 **Decision, which stands.** [The rule of shedding](shedding.md) stays: whose calls go first, and that a burst or a stall is no overload. But a queue that is shed now gets an allowance of decisions for each lap, in place of a bound on each call's age.
-A reader also counts its wait for a core, and a refusal costs less. At two to three times its capacity a gate now answers every call, with a p99 near 50 ms, and one tenant's flood meets all of its bars. **At five times, and over HTTP, the bars are still missed.**
+A reader also counts its wait for a core, and a refusal costs less. At two to three times its capacity a gate now answers every call, with a p99 near 50 ms, and one tenant's flood meets all of its bars. **At five times, and over HTTP, the bars are still missed.** [Refusing HTTP calls at once](../measurements/interfaces-and-cliffs.md#what-stands-in-the-way) was tried later, and lost most decisions.
 
 ## The problem
 

@@ -5,6 +5,7 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | Page | |
 |---|---|
 | [banks-at-full-size](banks-at-full-size.md) | 40M keys on separate machines: the upgrade from 0.3.0, both benchmarks, the three events, and faults |
+| [interfaces-and-cliffs](interfaces-and-cliffs.md) | HTTP, Envoy, overload, the cliffs of 526698ad and the new features, each beside its bar |
 | [after-the-work-on-speed](after-the-work-on-speed.md) | 4505b544 in turn with 526698ad, and where its time goes |
 | [banks-on-separate-machines](banks-on-separate-machines.md) | 38 gates in a region and 10M calls a second on 100, with slow, dead and returning machines |
 | [banks-at-the-full-rate](banks-at-the-full-rate.md) | Banks in turn with 526698ad on `plans`, `real` and eight gates, and where their time goes |
