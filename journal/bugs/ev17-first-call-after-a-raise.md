@@ -1,6 +1,6 @@
 # EV17: the first call after a raise of a long limit is refused
 
-**Closed by the change of design to [banks](../decisions/banks.md).** The last commit that has this code is e73d2632.
+**Open again with [banks](../decisions/banks.md).** A bank draws on a raise as soon as it sees it (`drawOnRaise`), which takes one more commit, and no call waits for that. In three runs, 1, 4 and 10 of 10 calls that followed the command at once were refused. The rest of this page is of the earlier design, whose code is last at e73d2632.
 
 **Fixed where the log is near, and from format 10 wherever the log knows that the region runs low.**
 
