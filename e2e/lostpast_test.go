@@ -17,6 +17,8 @@ func TestGatesDropAPastThatTheKeepersHaveLost(t *testing.T) {
 	_, stolen := w.customer()
 	lostKey, newcomersKey, limitedKey, today := newKey(), newKey(), newKey(), time.Now().UTC().Day()
 	w.publish(putTenant("limited", true), putKey("limited", limitedKey), putLimit("limited", "daily", 1000, 86400))
+	probe := newKey()
+	w.publish(putTenant("probe", true), putKey("probe", probe), putLimit("probe", "second", 1000, 1))
 	w.fault(cluster.Save, cluster.All)
 
 	w.apply(regions[0], putTenant("bank", true), putKey("bank", lostKey, "admin"), putLimit("bank", "daily", 1000, 86400))
@@ -54,6 +56,11 @@ func TestGatesDropAPastThatTheKeepersHaveLost(t *testing.T) {
 		}
 	}
 	w.every(append(stop(), stopOthers()...), "the revoked key is refused", func(a answer) bool { return a.verdict != allow })
+
+	// The regions are dealt again one by one, and a limit that is made meanwhile gives the later ones no share.
+	for _, g := range w.Gates() {
+		w.eventually(func() error { return w.check(g, as(probe)).unless(allow) })
+	}
 
 	// The new past gives the lost limit's account to another, and that is spent from its own units.
 	fresh := newKey()
