@@ -1,7 +1,7 @@
 # Banks on separate machines
 
 **100 gates took 10M calls a second with no wrong answer, and passed 98.7% of good calls first time when warm. The goal is 99.9%, so the run does not count.** Nor does any other on this page.
-Each region's bank is what stops it. Its one lock was 92% held, and [another page](../decisions/large-regions.md) says what was mended and what remains.
+Each region's bank is what stops it. Its one lock was 92% held, and [another page](../decisions/large-regions.md) says what was mended and what remains. [Later runs](banks-at-full-size.md) had all the keys.
 
 **The question** was whether one bank serves 38 gates at 100,000 calls a second each, and five serve 100, and what gives way first. One machine of 32 cores cannot say, since the gates and their generators need 60 to 150.
 
