@@ -15,6 +15,7 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 | [fixed-costs](fixed-costs.md) | Why plain HTTP and Envoy miss their bars on CPU |
 | [spendable](spendable.md) | Measuring what a merchant can still spend, and what that was before long windows were rebuilt |
 | [faults](faults.md) | Real processes, harmed under load |
+| [faults-on-both-networks](faults-on-both-networks.md) | Every scenario of faults on the finished banks, and the planted bugs |
 | [faults-with-banks](faults-with-banks.md) | Every scenario of faults and quota on banks, on a starved machine, and the defects that they found |
 | [subjects-on-banks](subjects-on-banks.md) | Limits for each key, user and address: pauses, cost, and the cliff past a bank's capacity |
 | [separate-machines](separate-machines.md) | Power, disks, packets and clocks on machines of their own |
