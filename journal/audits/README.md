@@ -44,3 +44,4 @@ Each checks the promises against a record of real processes, or tries to break t
 | [judges-with-settlement](judges-with-settlement.md) | The same for those that changed with settlement, credits, global subjects and the bank's speed |
 | [record-with-settlement](record-with-settlement.md) | Held, broken or not checked, for each promise of settlement, credits, parents and global subjects |
 | [features-as-a-user](features-as-a-user.md) | Settlement, credits, meters, parents and global subjects, tried through each interface from the manual alone |
+| [record-of-format-11](record-of-format-11.md) | Held, broken or not checked, for each promise, on the last commit of format 11; and a second reading of the judges |
