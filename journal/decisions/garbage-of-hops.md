@@ -1,7 +1,7 @@
 # What swamped a cold start, and what made a busy tenant hop
 
 **A hop is decided again only if some limit has changed meanwhile, and calls that wait share their workspaces. A bucket that is waiting for its float is reviewed every 50 ms.** Both stand.
-`plans` now passes 99.0 to 99.2% in its first ten seconds, where it had passed 91 to 98.5%. **The aim of no 503 is missed,** and so is that of the tail, which is as it was.
+`plans` now passes 99.0 to 99.2% in its first ten seconds, where it had passed 91 to 98.5%. **The aim of no 503 is missed,** and so is that of the tail, which is as it was. [The runs at full size](../measurements/last-comparison.md) came later, and had a shorter one.
 
 ## The problem
 
@@ -36,7 +36,7 @@ It all ran on the goroutine that had brought the receipts, which is a lane's rea
 Before they were shared, the workspaces of held calls took 0.27 of a core in the first 1.5 s. What sharing gained is within the noise of the first try. The two halves of the row of sitting 2 were not run apart.
 
 **The gains of cheaper calls had not all vanished.** In sitting 1, deciding took 2.75 cores against 3.45 for 6d77dcf7, and the whole 271,000 decisions a CPU-second against 258,000. But 6d77dcf7 ran first on a fresh machine, and sending took 0.69 against 0.58.
-In sitting 4, a warm decision of `plans` cost 0.88 and 0.97 of one of 526698ad.
+In sitting 4, a warm decision of `plans` cost 0.88 and 0.97 of one of 526698ad. Tenants over their limit got 95.9% of it, against 96.8%.
 
 ## A float that came back late
 
