@@ -45,3 +45,4 @@ Each checks the promises against a record of real processes, or tries to break t
 | [record-with-settlement](record-with-settlement.md) | Held, broken or not checked, for each promise of settlement, credits, parents and global subjects |
 | [features-as-a-user](features-as-a-user.md) | Settlement, credits, meters, parents and global subjects, tried through each interface from the manual alone |
 | [record-of-format-11](record-of-format-11.md) | Held, broken or not checked, for each promise, on the last commit of format 11; and a second reading of the judges |
+| [old-bugs-and-upgrades](old-bugs-and-upgrades.md) | The reproductions of old bugs, programs written for 0.3.0, and upgrades, on the last change of 0.4.0 |
