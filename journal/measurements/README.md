@@ -4,6 +4,7 @@ These pages only record runs. [Performance](../../docs/performance.md) has the l
 
 | Page | |
 |---|---|
+| [bars-of-banks](bars-of-banks.md) | Each bar of the new quota, met or missed, with `merchants`, `bursts` and the size of its source |
 | [last-comparison](last-comparison.md) | bd83794c in turn with 526698ad at full size, where its time goes, and the bars that it misses |
 | [banks-at-full-size](banks-at-full-size.md) | 40M keys on separate machines: the upgrade from 0.3.0, both benchmarks, the three events, and faults |
 | [interfaces-and-cliffs](interfaces-and-cliffs.md) | HTTP, Envoy, overload, the cliffs of 526698ad and the new features, each beside its bar |
